@@ -33,7 +33,7 @@ groups:
         for: 10s
         labels: { severity: critical }
         annotations:
-          summary: "Shard {{ $labels.shard }} has no leader, or its leader is still recovering"
+          summary: "Shard {{ $labels.shard }} has no leader, its leader is still recovering, or a restore has closed it"
 
       - alert: OnetripLeaderDiedWithBacklog
         expr: sum(increase(onetrip_recovered_writes_total[5m])) > 10000

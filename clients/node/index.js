@@ -10,13 +10,12 @@ const { giveUp } = require("./giving-up");
 const { Lanes, callOf, isPop, unitOf } = require("./lanes");
 const { resetAtClose } = require("./resetting");
 const { Subscriptions } = require("./subscriptions");
+const { Window } = require("./window");
 
 /** @typedef {import("./lanes").Call} Call */
 
 /** A node answers by itself after 10 s, unless its machine has gone. */
 const SILENCE_MS = 15_000;
-/** The rest waits unsent, since a send's time in a queue counts against its deadline. */
-const WINDOW_BYTES = 4 << 20;
 const REFUSES_LOGIN = /^(WRONGPASS|NOAUTH)/;
 const REFUSED_OPTIONS = ["sentinels", "monitor", "himportFieldsets"];
 
@@ -37,9 +36,7 @@ class Redis extends PlainRedis {
   #greetedStream;
   /** @type {Clock | undefined} That of this stream. */
   #clock;
-  /** @type {Map<Batch, number>} What the latest send of each batch has taken of the window. */
-  #windowShares = new Map();
-  #windowBytes = 0;
+  #window = new Window();
   /** The epoch rises with each stream, so that a message which an earlier one's node still holds is dropped. */
   #sender = { id: randomInt(2 ** 48 - 1), epoch: 0 };
   /** @type {string[][]} The arguments of the application's own CLIENT ORDER, if any. */
@@ -154,16 +151,6 @@ class Redis extends PlainRedis {
     if (this.#isWritable()) this.#batches.forEach((batch) => batch.wake());
   }
 
-  /**
-   * @param {Batch} batch
-   * @param {number} bytes
-   */
-  #takeWindow(batch, bytes) {
-    this.#windowBytes += bytes - (this.#windowShares.get(batch) ?? 0);
-    if (bytes > 0) this.#windowShares.set(batch, bytes);
-    else this.#windowShares.delete(batch);
-  }
-
   #flushSoon() {
     if (this.#isFlushDue) return;
     this.#isFlushDue = true;
@@ -174,14 +161,14 @@ class Redis extends PlainRedis {
   }
 
   #flush() {
-    const units = this.#lanes.take(WINDOW_BYTES - this.#windowBytes);
+    const units = this.#lanes.take(this.#window.roomBytes());
     if (units.length > 0) this.#run(new Batch(units, this.#watch, this.#lastReply));
   }
 
   /** @param {Batch} batch */
   async #run(batch) {
     this.#batches.add(batch);
-    this.#takeWindow(batch, batch.bytes);
+    this.#window.usedBytes += batch.bytes;
     batch.isByTag = this.#lanes.ordersByTag;
     // Another user may have another order.
     const changesOrder = (/** @type {Call} */ call) => ["auth", "hello", "reset"].includes(call.name) || setsOrder(call);
@@ -192,9 +179,9 @@ class Redis extends PlainRedis {
     const [oldest] = this.#batches;
     if (oldest?.isByTag && !this.#lanes.ordersByTag) oldest.wake();
     // As in the other packages, the rest of a long pipeline shares the doubt of its beginning.
-    const isRestInDoubt = this.#windowBytes >= WINDOW_BYTES && batch.unanswered.size > 0 && batch.isInDoubt();
+    const isRestInDoubt = this.#window.roomBytes() <= 0 && batch.unanswered.size > 0 && batch.isInDoubt();
     if (isRestInDoubt) this.#lanes.waiting.forEach((unit) => (unit.isInDoubt = true));
-    this.#takeWindow(batch, 0);
+    this.#window.usedBytes -= batch.bytes;
     if (isPop(batch.calls[0].name) && batch.sends > 0 && batch.unanswered.size > 0) giveUp(this.options, batch);
     // A caller whose WATCH has failed sends no UNWATCH. A block that did not wait to hear so is aborted.
     if (batch.beginsWatch && batch.unanswered.size > 0) {
@@ -243,9 +230,8 @@ class Redis extends PlainRedis {
 
   /** @param {Batch} batch */
   async #exchange(batch) {
-    this.#takeWindow(batch, batch.bytes);
-    const { header, calls, isBrief } = batch.beginSend(this.#clock, this.#windowBytes);
-    if (isBrief) this.#takeWindow(batch, 0);
+    const noteReplies = this.#window.timeSend();
+    const { header, calls, isBrief } = batch.beginSend(this.#clock, this.#window.usedBytes);
     const isSubscriber = this.condition?.protocol === 2 && !this.#subscriptions.isEmpty();
     // No batch may have a subscriber's commands, and they are safe to repeat without one.
     const isBare = isSubscriber || calls[0].name.endsWith("subscribe");
@@ -261,6 +247,7 @@ class Redis extends PlainRedis {
     });
     stream.uncork();
     const [accepted, ...outcomes] = await Promise.allSettled([acceptance, ...replies]);
+    if (accepted.status === "fulfilled" && !isBrief && !isPop(calls[0].name)) noteReplies();
     // Without BATCH, all are sent again if one must be, and so none is final yet.
     const refusal = isBare ? outcomes.find((it) => it.status === "rejected" && !isFinal(it.reason)) : accepted;
     if (refusal?.status === "rejected") batch.noteFailedTry(refusal.reason);

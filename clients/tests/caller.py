@@ -156,6 +156,27 @@ class Verbs(redis.CredentialProvider):
                 counts = list(threads.map(store.incr, [key] * 300))
         return [min(counts), len(set(counts))]
 
+    async def busy_workers(self, key):
+        """Each asks for the only connection again as soon as it has given it back."""
+        store, calls = PACKAGE.from_url(URL, max_connections=1), []
+        PACKAGE.from_url(URL, max_connections=2**31)
+
+        def work(name):
+            while len(calls) < 30:
+                yield store.incr(key)
+                calls.append(name)
+
+        async def in_task(name):
+            for call in work(name):
+                await call
+
+        if STYLE == "asyncio":
+            await asyncio.gather(*map(in_task, "abc"))
+        else:
+            with ThreadPoolExecutor(3) as threads:
+                list(threads.map(lambda name: list(work(name)), "abc"))
+        return len(set(calls[:30]))
+
     async def single(self, key):
         store = PACKAGE.from_url(URL, single_connection_client=True, repeat_for_s=50)
         return await done(store.incr(key))

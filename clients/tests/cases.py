@@ -67,6 +67,19 @@ def long_pipeline_crosses_a_link_that_is_slower_than_its_deadline(do, stage):
     assert do("pipeline", *writes).split("\t") == ["50000"] * 60
 
 
+@case("node")
+def import_begins_slowly_on_a_link_of_unknown_speed(do, stage):
+    def note_size(link, request):
+        sizes.append(len(request))
+        forward(link, request)
+
+    sizes = []
+    stage.relay.at("APPEND", note_size)
+    writes = [f"APPEND {{@}}{number} " + "x" * 10_000 for number in range(200)]
+    assert do("pipeline", *writes).split("\t") == ["10000"] * 200
+    assert sizes[0] < 300_000
+
+
 def assert_that_held_write_is_refused(do, stage, early_bytes):
     is_overdue, is_checked = threading.Event(), threading.Event()
 
@@ -654,6 +667,7 @@ def options_of_redis_py(do, stage):
 @case("python asyncio")
 def calls_wait_for_a_connection(do, stage):
     assert do("own", "crowd @") == "[1 300]"
+    assert do("own", "busy_workers @n") == "3"
 
 
 @case("python asyncio")

@@ -10,8 +10,9 @@ import redis
 from redis.retry import Retry
 
 from ._batches import Batch, Call, next_reply
-from ._common import Repeating, make_blocking, protect, reset_at_close
+from ._common import Repeating, protect, reset_at_close
 from ._errors import UnknownOutcome
+from ._pools import ThreadsQueueing, make_queueing
 
 __all__ = ["Redis", "UnknownOutcome", "from_url"]
 
@@ -167,7 +168,7 @@ class Redis(redis.Redis):
         """The library sets this before it takes a first connection."""
         protect(pool, _Repeating, self._repeat_for_s)
         if type(pool) is redis.ConnectionPool:
-            make_blocking(pool, redis.BlockingConnectionPool)
+            make_queueing(pool, ThreadsQueueing)
         self._protected_pool = pool
 
 

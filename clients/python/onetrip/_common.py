@@ -59,7 +59,7 @@ class Repeating(Base):  # type: ignore[misc]
         self._subscribers_retry, self._no_retry = retry, self._retry_class(NoBackoff(), 0)
 
     def set_parser(self, parser_class: type) -> None:
-        super().set_parser(_mixed(KeepingText, parser_class))
+        super().set_parser(mixed(KeepingText, parser_class))
 
     def register_connect_callback(self, callback: Any) -> None:
         """A subscriber does this as it takes the connection."""
@@ -113,7 +113,7 @@ def reset_at_close(sock: Any, resets: bool) -> None:
 
 
 @functools.cache
-def _mixed(mixin: type, plain: type) -> type:
+def mixed(mixin: type, plain: type) -> type:
     return type(plain.__name__, (mixin, plain), {})
 
 
@@ -128,14 +128,5 @@ def protect(pool: Any, mixin: type, repeat_for_s: float | None) -> None:
     if not issubclass(pool.connection_class, mixin):
         if any(pool._get_in_use_connections()):
             raise ValueError("a plain client is using this pool's connections; give onetrip a pool of its own")
-        pool.connection_class, options["repeat_for_s"] = _mixed(mixin, pool.connection_class), limit_s
+        pool.connection_class, options["repeat_for_s"] = mixed(mixin, pool.connection_class), limit_s
         pool.reset()
-
-
-def make_blocking(pool: Any, blocking_class: type) -> None:
-    """Has calls wait for a connection, since a failover keeps many under way. The library's own pool
-    would fail them. It is changed in place, since the application and the library may refer to it."""
-    pool.__class__ = blocking_class
-    for name, value in vars(blocking_class(timeout=pool.connection_kwargs["repeat_for_s"] + SILENCE_S)).items():
-        vars(pool).setdefault(name, value)
-    pool.reset()

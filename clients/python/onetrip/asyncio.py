@@ -7,8 +7,9 @@ import redis.asyncio
 from redis.asyncio.retry import Retry
 
 from ._batches import Batch, Call, next_reply
-from ._common import Repeating, make_blocking, protect, reset_at_close
+from ._common import Repeating, protect, reset_at_close
 from ._errors import UnknownOutcome
+from ._pools import TasksQueueing, make_queueing
 
 __all__ = ["Redis", "UnknownOutcome", "from_url"]
 
@@ -164,7 +165,7 @@ class Redis(redis.asyncio.Redis):
         super().__init__(*args, **options)
         protect(self.connection_pool, _Repeating, repeat_for_s)
         if type(self.connection_pool) is redis.asyncio.ConnectionPool:
-            make_blocking(self.connection_pool, redis.asyncio.BlockingConnectionPool)
+            make_queueing(self.connection_pool, TasksQueueing)
 
 
 from_url = Redis.from_url

@@ -1,10 +1,15 @@
 //! How commands have ended, and how long they took.
 
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use onetrip_commands::restore::Gate;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Outcome, Path};
+use crate::{Completion, Error, Outcome, Path};
+
+/// A restore's gate refuses with an ordinary reply.
+static GATES_REFUSAL: LazyLock<bytes::Bytes> = LazyLock::new(Gate::refusal);
 
 /// Totals since the client was made.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -115,7 +120,9 @@ pub(crate) struct LiveStats {
 
 impl LiveStats {
     pub fn record(&self, read_only: bool, took_us: u64, outcome: &Outcome) {
+        let is_refusal = |it: &Completion| it.reply == *GATES_REFUSAL;
         match (outcome.as_ref().map(|completion| completion.path), read_only) {
+            _ if outcome.as_ref().is_ok_and(is_refusal) => _ = self.try_again.fetch_add(1, Relaxed),
             (Ok(Path::Fast), false) => self.fast_writes.record(took_us),
             (Ok(Path::Ordered), false) => self.ordered_writes.record(took_us),
             (Ok(Path::Fast), true) => self.fast_reads.record(took_us),

@@ -24,8 +24,8 @@ use crate::connection::Wait;
 /// Longer than a library goes on trying.
 const KEPT_FOR: Duration = Duration::from_secs(120);
 const MOST_WRITES: usize = 1 << 18;
-/// A library sends a whole pipeline again, of which so old a beginning may have been answered.
-const PIPELINE_SPAN: Duration = Duration::from_secs(2);
+/// Of answered writes that are older, or beyond so many, only a [`Beginning`] is kept.
+pub const PIPELINE_SPAN: Duration = Duration::from_secs(2);
 const PIPELINE_WRITES: usize = 1 << 16;
 
 pub const REFUSAL: &str = "UNKNOWN a connection has hung up on this same write, which may or may \
@@ -50,6 +50,8 @@ struct Writes {
 struct Count {
     writes: u32,
     at: Instant,
+    /// Set for the first of the writes that its connection had forgotten.
+    beginning: Option<Box<Beginning>>,
     /// Whether the client has had its replies after all. It is closed once that is final.
     was_answered: watch::Receiver<bool>,
 }
@@ -68,8 +70,8 @@ impl Fate {
 /// What a write may be.
 pub enum Finding {
     New,
-    /// The repeat of an abandoned one, which is now forgotten.
-    Repeat,
+    /// The repeat of an abandoned one, which is now forgotten. It may begin a long pipeline's.
+    Repeat(Option<Resend>),
     /// Ask again after this.
     Later(Wait),
 }
@@ -85,12 +87,27 @@ impl Abandoned {
     pub fn add(&self, recent: Recent, fate: &Fate, now: Instant) {
         let Writes { counts, len, .. } = &mut *self.writes.lock();
         let own = fate.0.subscribe();
-        for write in recent.0.into_iter().take(MOST_WRITES.saturating_sub(*len)) {
+        if let Some(&first) = recent.forgotten.samples.first().filter(|_| *len < MOST_WRITES) {
+            let (beginning, was_answered) = (Some(recent.forgotten.into()), own.clone());
+            counts.entry(first).or_default().push(Count {
+                writes: 1,
+                at: now,
+                beginning,
+                was_answered,
+            });
+            *len += 1;
+        }
+        for write in recent.writes.into_iter().take(MOST_WRITES.saturating_sub(*len)) {
             let counts = counts.entry(write.fingerprint).or_insert_with(|| Vec::with_capacity(1));
             match counts.last_mut().filter(|it| it.was_answered.same_channel(&own)) {
                 Some(count) => count.writes += 1,
                 None => {
-                    counts.push(Count { writes: 1, at: now, was_answered: own.clone() });
+                    counts.push(Count {
+                        writes: 1,
+                        at: now,
+                        beginning: None,
+                        was_answered: own.clone(),
+                    });
                     *len += 1;
                 }
             }
@@ -103,7 +120,7 @@ impl Abandoned {
         if !self.has_any.load(Relaxed) {
             return Finding::New;
         }
-        let is_left = |it: &Count| it.writes > 0 && !*it.was_answered.borrow();
+        let is_left = |it: &Count| !*it.was_answered.borrow();
         let Writes { counts, len, pruned_at } = &mut *self.writes.lock();
         if pruned_at.is_none_or(|at| now - at > KEPT_FOR / 16) {
             counts.retain(|_, counts| {
@@ -120,17 +137,57 @@ impl Abandoned {
             let mut fate = open.was_answered.clone();
             return Finding::Later(Box::pin(async move { while fate.changed().await.is_ok() {} }));
         }
-        let Some(count) = counts.iter_mut().find(|it| !is_open(it) && is_left(it)) else {
+        let Some(at) = counts.iter().position(|it| !is_open(it) && is_left(it)) else {
             return Finding::New;
         };
-        count.writes -= 1;
-        Finding::Repeat
+        let beginning = counts[at].beginning.take();
+        counts[at].writes -= 1;
+        if counts[at].writes == 0 {
+            counts.remove(at);
+            *len -= 1;
+        }
+        Finding::Repeat(beginning.map(|beginning| Resend { beginning, next: 1 }))
     }
 }
 
 /// The writes that one connection's library would send again if it gave up now.
 #[derive(Default)]
-pub struct Recent(VecDeque<Write>);
+pub struct Recent {
+    writes: VecDeque<Write>,
+    forgotten: Beginning,
+}
+
+/// The answered writes that a long pipeline has begun with. A client that never pauses looks the
+/// same, and sends none of them again. So a match is checked anew each time its length has doubled.
+#[derive(Default)]
+struct Beginning {
+    len: u64,
+    /// The fingerprints of those at 0, 1, 2, 4, 8 and so on.
+    samples: Vec<u64>,
+}
+
+impl Beginning {
+    fn push(&mut self, fingerprint: u64) {
+        self.samples.extend((self.len == 0 || self.len.is_power_of_two()).then_some(fingerprint));
+        self.len += 1;
+    }
+}
+
+/// How far a connection has got in sending such a beginning again.
+pub struct Resend {
+    beginning: Box<Beginning>,
+    next: u64,
+}
+
+impl Resend {
+    /// `None` unless the connection's next write belongs to it too.
+    pub fn go_on(self, fingerprint: u64) -> Option<Resend> {
+        let (Beginning { len, samples }, at) = (&*self.beginning, self.next);
+        let is_next =
+            at < *len && (!at.is_power_of_two() || samples[at.ilog2() as usize + 1] == fingerprint);
+        is_next.then_some(Resend { next: at + 1, ..self })
+    }
+}
 
 struct Write {
     id: u64,
@@ -142,34 +199,38 @@ impl Recent {
     /// `first_owed` is the id of the oldest command whose reply has yet to be written.
     pub fn push(&mut self, id: u64, fingerprint: u64, first_owed: u64, now: Instant) {
         let oldest_owed = self.oldest_from(first_owed).unwrap_or(now);
-        let is_full = self.0.len() >= PIPELINE_WRITES;
-        self.0.pop_front_if(|write| is_full && write.id < first_owed);
-        while self.0.pop_front_if(|write| write.at + PIPELINE_SPAN < oldest_owed).is_some() {}
-        self.0.push_back(Write { id, fingerprint, at: now });
+        let is_full = self.writes.len() >= PIPELINE_WRITES;
+        let surplus = self.writes.pop_front_if(|write| is_full && write.id < first_owed);
+        let old = std::iter::from_fn(|| {
+            self.writes.pop_front_if(|it| it.at + PIPELINE_SPAN < oldest_owed)
+        });
+        surplus.into_iter().chain(old).for_each(|write| self.forgotten.push(write.fingerprint));
+        self.writes.push_back(Write { id, fingerprint, at: now });
     }
 
     /// Call as a connection that is owed nothing begins another call.
     pub fn clear(&mut self) {
-        self.0.clear();
-        self.0.shrink_to(16);
+        self.writes.clear();
+        self.forgotten = Beginning::default();
+        self.writes.shrink_to(16);
     }
 
     /// When the first write came that has this id or a later one.
     pub fn oldest_from(&self, id: u64) -> Option<Instant> {
-        self.0.get(self.0.partition_point(|write| write.id < id)).map(|write| write.at)
+        self.writes.get(self.writes.partition_point(|write| write.id < id)).map(|write| write.at)
     }
 
     /// Keeps those for which `may_have_run` holds, given their ids.
     pub fn retain(&mut self, may_have_run: impl Fn(u64) -> bool) {
-        self.0.retain(|write| may_have_run(write.id));
+        self.writes.retain(|write| may_have_run(write.id));
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.writes.is_empty()
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.0.capacity() * size_of::<Write>()
+        self.writes.capacity() * size_of::<Write>()
     }
 }
 
@@ -189,5 +250,24 @@ fn a_write_waits_for_the_fate_of_each_that_it_may_repeat() {
     half_closed.note_answered();
     drop(half_closed);
     let findings = [(); 3].map(|()| abandoned.take(7, true, now));
-    assert!(matches!(findings, [Finding::Repeat, Finding::Repeat, Finding::New]));
+    assert!(matches!(findings, [Finding::Repeat(_), Finding::Repeat(_), Finding::New]));
+}
+
+#[test]
+fn the_forgotten_beginning_of_a_pipeline_is_known_when_it_comes_again() {
+    let (abandoned, now) = (Abandoned::default(), Instant::now());
+    let refused = |fingerprints: &[u64]| {
+        let mut recent = Recent::default();
+        (0..100).for_each(|id| recent.push(id, id, id, now));
+        recent.push(100, 100, 100, now + 2 * PIPELINE_SPAN);
+        abandoned.add(recent, &Fate::default(), now);
+        let Finding::Repeat(mut resend) = abandoned.take(0, true, now) else { return 0 };
+        let is_refused = |it: &&u64| {
+            resend = resend.take().and_then(|resend| resend.go_on(**it));
+            resend.is_some()
+        };
+        1 + fingerprints[1..].iter().take_while(is_refused).count()
+    };
+    assert_eq!(refused(&Vec::from_iter(0..200)), 100);
+    assert_eq!(refused(&[0, 7, 8, 9]), 1);
 }

@@ -226,10 +226,15 @@ impl Connection {
         let mut piece = Piece::default();
         loop {
             self.handle_input(cx, &mut piece, now);
-            // A little is read even when it must wait, so as to see the client hang up.
-            let reads_far = self.is_held && !self.is_memory_short();
+            // A little is read even when it must wait, so as to see the client hang up. One that
+            // may be timing out has more in its kernel, ahead of the hang-up.
+            let may_give_up = self.is_held || self.has_write_as_old_as(HAS_GIVEN_UP, now);
+            let reads_far = may_give_up && !self.is_memory_short();
             let most_bytes = if reads_far { REQUESTS_BYTES } else { MOST_READ_BYTES };
             if self.has_hung_up || !self.is_starved && self.input.len() >= most_bytes {
+                if may_give_up && !self.has_hung_up {
+                    self.socket.take_error()?.map_or(Ok(()), Err)?;
+                }
                 break;
             }
             if self.input.capacity() - self.input.len() < self.read_bytes / 2 {

@@ -14,7 +14,7 @@ use onetrip_repeats::{Kind, Plan, Repeater, Request, View, without_once};
 use tokio::time::Instant;
 
 use crate::Proxy;
-use crate::abandoned::{Finding, REFUSAL, Recent};
+use crate::abandoned::{Finding, PIPELINE_SPAN, REFUSAL, Recent, Resend};
 use crate::connection::Wait;
 use crate::replies::{Replies, error};
 
@@ -37,6 +37,9 @@ pub struct Session {
     held: Option<(Box<Request>, Wait, Instant)>,
     /// It ends once others may wait for this connection, which must then not wait for them.
     pub may_hold_writes: bool,
+    resend: Option<Resend>,
+    /// When a write was last refused as a library's repeat.
+    refused_at: Option<Instant>,
     block: Option<Block>,
     watch: Option<Watch>,
     /// The latest watched block, until it has succeeded or another watch is begun or ended.
@@ -92,6 +95,8 @@ impl Session {
             recent: Recent::default(),
             request_bytes: 0,
             held: None,
+            resend: None,
+            refused_at: None,
             may_hold_writes: true,
             block: None,
             watch: None,
@@ -168,7 +173,10 @@ impl Session {
             return false;
         }
         self.is_resetting = false;
-        if self.replies.owed() == 0 && self.replies.unwritten().is_empty() && self.block.is_none() {
+        // Refusals are answered at once, even in the middle of a pipeline.
+        self.refused_at.take_if(|at| now - *at > PIPELINE_SPAN);
+        let is_between_calls = self.block.is_none() && self.refused_at.is_none();
+        if self.replies.owed() == 0 && self.replies.unwritten().is_empty() && is_between_calls {
             self.recent.clear();
         }
         let inner = without_once(words);
@@ -321,9 +329,13 @@ impl Session {
         let abandoned = &self.proxy.abandoned;
         let fingerprint =
             (request.is_unsafe_to_resend()).then(|| abandoned.fingerprint(self.client, &request));
-        let finding = fingerprint.map(|it| (it, abandoned.take(it, self.may_hold_writes, now)));
+        let finding =
+            fingerprint.map(|it| match self.resend.take().and_then(|resend| resend.go_on(it)) {
+                None => (it, abandoned.take(it, self.may_hold_writes, now)),
+                resend => (it, Finding::Repeat(resend)),
+            });
         if request.ends_watch && !request.tags().is_empty() {
-            let has_failed = matches!(finding, Some((_, Finding::Repeat)));
+            let has_failed = matches!(finding, Some((_, Finding::Repeat(_))));
             self.watched = Some(Watched {
                 id: self.replies.next_id(),
                 tags: request.tags().into(),
@@ -334,7 +346,8 @@ impl Session {
             Some((_, Finding::Later(wait))) => {
                 return self.held = Some((request.into(), wait, now));
             }
-            Some((fingerprint, Finding::Repeat)) => {
+            Some((fingerprint, Finding::Repeat(resend))) => {
+                (self.resend, self.refused_at) = (resend, Some(now));
                 self.proxy.counts.refused_resends.fetch_add(1, Relaxed);
                 // Its library may give up again before it has read this.
                 let (first_owed, id) = (self.replies.first_owed(), self.replies.next_id());

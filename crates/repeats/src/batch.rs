@@ -84,6 +84,7 @@ pub struct Batch {
     pub(crate) may_publish: bool,
     pub(crate) ends_watch: bool,
     pub(crate) may_take_long: bool,
+    pub(crate) is_unknown: bool,
     pub(crate) settings: Vec<Vec<Bytes>>,
     pub(crate) opened: Instant,
     /// Patience counts from here.
@@ -196,6 +197,7 @@ impl Batch {
             may_publish: false,
             ends_watch: false,
             may_take_long: false,
+            is_unknown: false,
             settings: Vec::new(),
             opened: now,
             progress_at: now,
@@ -255,6 +257,7 @@ impl Batch {
         self.may_publish |= request.publishes || request.is_script || request.kind == Kind::Waiting;
         self.ends_watch |= request.ends_watch;
         self.may_take_long |= request.may_take_long;
+        self.is_unknown |= request.is_unknown;
         self.settings.extend(request.settings);
         let limits = self.send_limit.into_iter().chain(request.send_limit);
         self.send_limit = limits.min_by_key(|&(from, within)| from.at + within);

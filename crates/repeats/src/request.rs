@@ -67,6 +67,8 @@ pub struct Request {
     /// It has a message, or a script that is not known to be quiet.
     pub(crate) publishes: bool,
     pub(crate) has_token: bool,
+    /// The nodes' table lacks its command.
+    pub(crate) is_unknown: bool,
     pub(crate) has_many_words: bool,
     /// It is an XREADGROUP alone. Like a pop, another with the same words takes other entries.
     pub(crate) reads_group: bool,
@@ -109,6 +111,7 @@ impl Request {
             scripts: SmallVec::new(),
             publishes: false,
             has_token: false,
+            is_unknown: false,
             has_many_words: false,
             reads_group: false,
             may_take_long: false,
@@ -251,7 +254,7 @@ impl Request {
             _ => {}
         }
         let Some(row) = table.row(name) else {
-            (self.writes, self.may_take_long) = (true, true);
+            (self.writes, self.may_take_long, self.is_unknown) = (true, true, true);
             return Kind::Waiting;
         };
         self.writes |= row.writes || self.has_token;

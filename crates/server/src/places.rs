@@ -91,6 +91,7 @@ impl Survival {
         map: &ClusterMap,
         places: &Places,
         shards: impl IntoIterator<Item = Vec<NodeId>>,
+        reaches: impl Fn(NodeId, NodeId) -> bool,
     ) -> Survival {
         // In a lab all nodes have one loopback address, and each stands for a machine.
         let hosts = BTreeSet::from_iter(map.present().map(|node| host(&node.address)));
@@ -102,9 +103,11 @@ impl Survival {
         let of_shard = |nodes: Vec<NodeId>| {
             let nodes = || nodes.iter().filter_map(|&id| map.node(id));
             let machines = nodes().map(|it| if is_lab { &it.name } else { host(&it.address) });
+            let ids = Vec::from_iter(nodes().map(|it| it.id));
+            let reaches = |a: usize, b: usize| a == b || reaches(ids[a], ids[b]);
             Survival {
-                machines: losses_borne(machines, needed),
-                places: losses_borne(nodes().map(|it| places.of(map, it)), needed),
+                machines: losses_borne(machines, needed, reaches),
+                places: losses_borne(nodes().map(|it| places.of(map, it)), needed, reaches),
             }
         };
         let least = |a: Survival, b: Survival| Survival {
@@ -144,15 +147,24 @@ impl fmt::Display for Count {
     }
 }
 
-/// How many groups may be lost, whichever they are, and leave `needed` voters. Each voter is given
-/// by its group.
-fn losses_borne<'a>(voters: impl Iterator<Item = &'a str>, needed: usize) -> usize {
-    let mut groups = BTreeMap::<&str, usize>::new();
-    voters.for_each(|group| *groups.entry(group).or_default() += 1);
-    let mut sizes = Vec::from_iter(groups.into_values());
-    sizes.sort_unstable();
-    // The largest go first.
-    (1..sizes.len()).filter(|&left| sizes[..left].iter().sum::<usize>() >= needed).count()
+/// How many groups may be lost, whichever they are, and leave a voter that `reaches` as many as are
+/// `needed`. Each voter is given by its group, and there are at most seven.
+fn losses_borne<'a>(
+    voters: impl Iterator<Item = &'a str>,
+    needed: usize,
+    reaches: impl Fn(usize, usize) -> bool,
+) -> usize {
+    let voters = Vec::from_iter(voters);
+    // A group's bit is that of its first voter.
+    let bits = Vec::from_iter(
+        voters.iter().map(|it| 1u32 << voters.iter().take_while(|other| *other != it).count()),
+    );
+    let is_fatal = |lost: &u32| {
+        let left = || (0..voters.len()).filter(|&voter| bits[voter] & lost == 0);
+        left().all(|leader| left().filter(|&other| reaches(leader, other)).count() < needed)
+    };
+    let fewest = (0..1 << voters.len()).filter(is_fatal).map(u32::count_ones).min();
+    fewest.map_or(0, |groups| groups.saturating_sub(1) as usize)
 }
 
 #[cfg(test)]
@@ -161,10 +173,20 @@ mod tests {
 
     #[test]
     fn the_worst_losses_are_counted() {
-        let borne = |voters: &str, needed| losses_borne(voters.split(' '), needed);
+        let borne = |voters: &str, needed| losses_borne(voters.split(' '), needed, |_, _| true);
         assert_eq!([borne("a", 1), borne("a a a", 2), borne("a a b", 2)], [0, 0, 0]);
         assert_eq!([borne("a b c", 2), borne("a b", 2)], [1, 0]);
         assert_eq!(["a b c d e", "a a b b c", "a a b c d"].map(|it| borne(it, 3)), [2, 1, 1]);
         assert_eq!(["a b c d", "a a b c", "a a a b c"].map(|it| borne(it, 3)), [1, 0, 0]);
+    }
+
+    #[test]
+    fn the_voters_that_are_left_must_reach_each_other() {
+        let borne = |voters: &str, needed, cuts: &[[usize; 2]]| {
+            losses_borne(voters.split(' '), needed, |a, b| !cuts.contains(&[a.min(b), a.max(b)]))
+        };
+        assert_eq!(borne("a b c", 2, &[[1, 2]]), 0);
+        assert_eq!(borne("a b c d e", 3, &[[1, 2]]), 2);
+        assert_eq!(borne("a b c d e", 3, &[[1, 2], [1, 3]]), 1);
     }
 }

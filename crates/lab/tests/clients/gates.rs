@@ -8,13 +8,18 @@ use serde::de::DeserializeOwned;
 use crate::Cluster;
 
 /// The numbers of the restore's requests, which are pinned.
+const BEGIN_RESTORE: u8 = 5;
 const GATES: u8 = 16;
 const CHANGE_TAG_GATE: u8 = 17;
 
 fn ask<T: DeserializeOwned>(cluster: &Cluster, request: &[u8]) -> T {
+    codec::decode(&send(cluster, request)).unwrap()
+}
+
+fn send(cluster: &Cluster, request: &[u8]) -> Vec<u8> {
     let mut node = Client::connect(&cluster.node(0).resp).unwrap();
     match node.call(&[&b"ONETRIP"[..], b"BACKUP", request]).unwrap() {
-        Value::Bulk(answer) => codec::decode(&answer).unwrap(),
+        Value::Bulk(answer) => answer.to_vec(),
         other => panic!("{other:?}"),
     }
 }
@@ -28,6 +33,11 @@ fn set_all(cluster: &Cluster, to: GateState) {
 /// From now on, every command that names this tag gets `TRYAGAIN`.
 pub fn close_tag(cluster: &Cluster, tag: &str) {
     set_all(cluster, GateState::TagClosed(ClosedTag::new(tag.as_bytes(), 0, 1)));
+}
+
+/// From now on, every command on data does. The cluster must be empty.
+pub fn close_all(cluster: &Cluster) {
+    send(cluster, &codec::encode(&(BEGIN_RESTORE, 1u64, None::<GateState>)));
 }
 
 pub fn open_tag(cluster: &Cluster) {

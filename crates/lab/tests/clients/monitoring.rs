@@ -28,6 +28,25 @@ fn metric_names(text: &str) -> BTreeSet<&str> {
 }
 
 #[test]
+fn a_cluster_that_a_restore_has_closed_shows_that_in_its_metrics() {
+    let cluster = Cluster::start("single-node", |options| options.set("shards", 1));
+    let has = |sample: &str| get(&cluster, "/metrics").lines().any(|line| line.starts_with(sample));
+    let failures = || {
+        let page = get(&cluster, "/metrics");
+        let line = page.lines().find(|it| it.contains("request_failures_total{error=\"tryagain"));
+        line.unwrap().rsplit(' ').next().unwrap().parse::<u64>().unwrap()
+    };
+    let mut wire = Wire::open(&cluster.node(0).resp);
+    wire.insist(&["DEL", "gold"]);
+    crate::gates::close_all(&cluster);
+    let before = failures();
+    wire.expect(&[("GET gold", "-TRYAGAIN a backup is being restored")]);
+    assert!(failures() > before);
+    let is_shown = || Ok(has("onetrip_shard_serving{shard=\"0\"} 0").then_some(()));
+    assert!(wait_for(onetrip_lab::check::health::PATIENCE, is_shown).unwrap().is_some());
+}
+
+#[test]
 fn every_metric_that_the_dashboard_or_an_alert_names_exists() {
     let dashboard: Value = serde_json::from_str(DASHBOARD).unwrap();
     assert!(

@@ -330,13 +330,14 @@ fn a_library_that_sends_until_it_gives_up_has_its_repeat_refused() {
     let (cluster, proxy, mut busy) = stuck_write("INCR gold");
     std::thread::sleep(Duration::from_millis(100));
     send(&mut busy, "GET gems");
-    drop(busy);
+    busy.hang_up();
     let mut again = Wire::open(&proxy.address);
     // The proxy has seen the hang-up by the time that it has answered this.
     again.expect(&[("MULTI", "+OK"), ("DISCARD", "+OK")]);
     send(&mut again, "INCR gold");
     cluster.fault(Fault::resume([cluster.node(0).name])).unwrap();
-    assert!(hear(&mut again).starts_with("-UNKNOWN a connection has hung up"));
+    let reply = hear(&mut again);
+    assert!(reply.starts_with("-UNKNOWN a connection has hung up"), "{reply}");
 }
 
 #[test]
@@ -431,6 +432,19 @@ fn a_stop_answers_all_of_a_pipeline_whose_write_has_run() {
     proxy.signal(libc::SIGTERM);
     assert!(hear(&mut wire).starts_with("-UNKNOWN"));
     assert!(wire.read().is_some() && wire.read().is_none());
+}
+
+#[test]
+fn a_half_close_loses_no_command_behind_an_unknown_one() {
+    let cluster = one_node();
+    let proxy = cluster.proxy();
+    // One that is held up counts as a hang-up.
+    eventually("all are answered", || {
+        let mut wire = Wire::open(&proxy.address);
+        send(&mut wire, "GET a|NOSUCH b|ECHO c");
+        wire.finish_writing();
+        std::iter::from_fn(|| wire.read()).last().is_some_and(|reply| reply.text == "$c")
+    });
 }
 
 #[test]

@@ -38,6 +38,11 @@ impl Wire {
         self.0.get_ref().socket().shutdown(std::net::Shutdown::Write).unwrap();
     }
 
+    /// Dropping would not do, since a child that is being started may share the socket.
+    pub fn hang_up(self) {
+        self.0.get_ref().socket().shutdown(std::net::Shutdown::Both).unwrap();
+    }
+
     /// `None` if the connection has ended.
     pub fn read(&mut self) -> Option<Raw> {
         let mut text = String::new();

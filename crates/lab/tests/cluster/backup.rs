@@ -444,3 +444,20 @@ fn a_restore_that_breaks_off_keeps_users_out_until_it_is_run_again() {
     assert_eq!(new.insist(node, &["DBSIZE"]).int(), Some(24));
     assert_eq!(new.insist(node, &["ONCE", "t", "INCR", "gold"]).int(), Some(1));
 }
+
+#[test]
+fn a_backup_that_fails_at_its_last_write_does_not_count_as_taken() {
+    let cluster = TestCluster::on("single-node");
+    let nodes = cluster.names();
+    let is_noted = || {
+        let page = crate::membership::get(&cluster, &nodes[0], "/metrics");
+        let mut dates =
+            page.lines().filter_map(|it| it.strip_prefix("onetrip_backup_timestamp_seconds "));
+        dates.any(|seconds| seconds.parse::<f64>().unwrap() > 0.0)
+    };
+    let full = fs::File::options().write(true).open("/dev/full").unwrap();
+    let said = outcome(cluster.tool(&nodes, &["backup", "--to", "-"]).stdout(full)).unwrap_err();
+    assert!(said.contains("not a whole backup") && !is_noted(), "{said}");
+    outcome(&mut cluster.tool(&nodes, &["backup", "--to", "whole"])).unwrap();
+    eventually("that one counts", || is_noted().then_some(()));
+}

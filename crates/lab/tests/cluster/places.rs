@@ -27,11 +27,11 @@ fn seats(cluster: &Deployment) -> String {
 fn three_nodes_in_one_region_keep_three_copies_as_nodes_come_and_go() {
     let mut cluster = Deployment::init_of(&["a-1", "a-2", "a-3"], 0);
     cluster.bootstrap();
-    let said = succeeds(cluster.tool("a-1", "status"));
-    assert!(
-        said.contains("survives the loss of any 1 machine, but not of a whole place"),
-        "{said}"
-    );
+    // While a leader hands off, its shard is not serving.
+    eventually("it says what the data survives", || {
+        let said = succeeds(cluster.tool("a-1", "status"));
+        said.contains("survives the loss of any 1 machine, but not of a whole place").then_some(())
+    });
     // Users are kept in a shard, and their list is read from there.
     succeeds(cluster.tool_as("admin", "a-1", "user add game --access read-only", b"password"));
 
@@ -59,6 +59,10 @@ fn three_nodes_in_one_region_keep_three_copies_as_nodes_come_and_go() {
     succeeds(cluster.tool("a-1", "node place a-3 --in c"));
     await_survival(|| status(&cluster), 1, 1);
     fails(cluster.tool("a-1", "node place a-2 --in c"), "no node named a-2");
+
+    succeeds(cluster.tool("a-1", "node place a-5 --in d"));
+    cluster.add("a-6");
+    assert!(seats(&cluster).ends_with("a-5 a-a d, a-6 a-a a"));
 }
 
 #[test]
@@ -89,6 +93,19 @@ fn status_counts_only_the_copies_that_can_be_counted_on() {
     cluster.apply(Fault::HangDisk { nodes: vec!["asia-1".into()] });
     cluster.insist("us-east-1", &["ONCE", "token", "SET", "gold", "1"]);
     await_survival(status, 0, 0);
+}
+
+#[test]
+fn status_counts_no_loss_that_leaves_two_copies_with_no_link() {
+    let cluster = TestCluster::on("three-regions");
+    let status = || cluster.status("us-east-1").unwrap();
+    await_survival(status, 1, 1);
+    cluster.apply(Fault::CutLink { regions: vec!["us-west".into(), "eu".into()] });
+    eventually("it names the link, and survives nothing", || {
+        let status = status();
+        let is_named = status["links_down"] == json!([["us-west-1", "eu-1"]]);
+        (is_named && status["survives"] == json!({"machines": 0, "places": 0})).then_some(())
+    });
 }
 
 #[test]

@@ -300,6 +300,9 @@ pub struct Status {
     /// If it knows of no leader: the voters that its log bars. Only its own node needs to know.
     #[serde(skip)]
     pub barred: Vec<ReplicaId>,
+    /// If it leads: the voters that are barred, excused or behind. Nodes ask for it separately.
+    #[serde(skip)]
+    pub uncounted: Vec<ReplicaId>,
     /// How many voters its committed log excuses. Only its own node needs to know.
     #[serde(skip)]
     pub excused: usize,

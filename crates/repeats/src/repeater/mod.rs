@@ -201,9 +201,13 @@ impl Repeater {
         self.flights.is_empty()
     }
 
-    /// Whether a pop or another waiting command has begun.
+    /// Whether a pop or another waiting command has begun. An unknown one is most likely refused at
+    /// once, so it counts only after a while.
     pub fn is_blocked(&self) -> bool {
-        let waits = |it: &Flight| matches!(it.batch.form, Form::Alone(Kind::Pop | Kind::Waiting));
+        let waits = |Flight { batch, .. }: &Flight| {
+            matches!(batch.form, Form::Alone(Kind::Pop | Kind::Waiting))
+                && (!batch.is_unknown || batch.progress_at.elapsed() > SLOW_TICK)
+        };
         self.flights.len() == 1 && self.flights.values().all(waits)
     }
 

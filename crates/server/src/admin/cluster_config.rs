@@ -1,11 +1,12 @@
 //! Reading and changing the cluster's users and settings, and giving a cluster its first.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use onetrip_driver::Sent;
-use onetrip_gateway::Lease;
+use onetrip_gateway::{Lease, UserSettings};
 use onetrip_pacing::time_awake;
 use onetrip_protocol::node::{ClusterId, ClusterMap, Member, Node};
 use onetrip_protocol::version::Version;
@@ -267,6 +268,20 @@ fn differences_from_backup(own: &ClusterConfig, former: &ClusterConfig) -> Vec<S
         &own.users,
         "these users had passwords at the backup that are not valid here",
     );
+    for name in BTreeSet::from_iter(own.user_settings.keys().chain(former.user_settings.keys())) {
+        let [here, then] =
+            [own, former].map(|it| it.user_settings.get(name).copied().unwrap_or_default());
+        let show =
+            |it: UserSettings| format!("order={} tokens={}", it.order.name(), it.tokens.name());
+        if here != then {
+            notes.push(format!(
+                "{name} had {} at the backup, and not here; see `onetrip user set`",
+                show(then)
+            ));
+        } else if here != UserSettings::default() {
+            notes.push(format!("{name} now has {}, as at the backup", show(here)));
+        }
+    }
     notes
 }
 
@@ -319,4 +334,15 @@ pub async fn wait_until_in_force(server: &Server, map: &ClusterMap) -> anyhow::R
 
 fn date_ms(server: &Server) -> u64 {
     server.client().expect("a node with a map has one").date_ms()
+}
+
+#[test]
+fn a_restore_names_the_users_settings_that_it_has_taken_over_or_dropped() {
+    let config =
+        |users| serde_json::from_str(&format!(r#"{{"user_settings": {{{users}}}}}"#)).unwrap();
+    let own = config(r#""default": {"order": "tag"}"#);
+    let former = config(r#""default": {"order": "tag"}, "game": {"tokens": "required"}"#);
+    let notes = differences_from_backup(&own, &former);
+    assert!(notes[0].starts_with("default now has order=tag"), "{notes:?}");
+    assert!(notes[1].starts_with("game had order=connection tokens=required"), "{notes:?}");
 }

@@ -71,6 +71,11 @@ pub async fn change_map(server: &Server, asked: Asked, change: MapChange) -> any
                 _ => current.present().filter(|node| node.region == new.region).last(),
             };
             beside.inspect(|other| config.places.put_beside(new.id, other.id));
+            if let MapChange::Add { region: place, .. } = change
+                && current.region_named(place).is_none()
+            {
+                config.places.set(&next, new, place);
+            }
             next.config = config.encode();
         }
         confirm_new_addresses(server, &current, &next).await?;

@@ -13,7 +13,7 @@ use onetrip_protocol::settings::{LocalReads, WritePath};
 use onetrip_protocol::version::Version;
 use serde::{Deserialize, Serialize};
 
-use super::survival::dependable_voters;
+use super::survival::{Uncounted, dependable_voters};
 use crate::node::recent::{self, Requests};
 use crate::node::{Answer, FullDisks, NodeReport, Question, Server, ask_all};
 use crate::places::Survival;
@@ -69,6 +69,9 @@ pub struct ClusterStatus {
     pub shards: Vec<ShardStatus>,
     #[serde(default)]
     pub lossy_links: Vec<LossyLinkStatus>,
+    /// The pairs of running nodes that do not reach each other.
+    #[serde(default)]
+    pub links_down: Vec<[String; 2]>,
     /// The upper ends of the buckets of `write_latency`, which has one more for the rest.
     pub latency_bounds_ms: Vec<u64>,
 }
@@ -249,8 +252,10 @@ impl ClusterStatus {
     pub async fn gather(server: &Server) -> anyhow::Result<ClusterStatus> {
         let node_state = server.node_state();
         let map = node_state.map.as_ref().context("this node has not joined its cluster yet")?;
-        let answers = ask_all(server, Question::Report).await.into_iter();
+        let (answers, uncounted) =
+            tokio::join!(ask_all(server, Question::Report), Uncounted::ask(server));
         let reports: Reports = answers
+            .into_iter()
             .filter_map(|(node, answer)| {
                 if let Answer::Report(report) = answer { Some((node, report)) } else { None }
             })
@@ -276,8 +281,13 @@ impl ClusterStatus {
             reports.get(&node).is_some_and(|report| report.condition < Condition::Stalled)
                 && !server.full_disks.is_nearly_full(node)
         };
-        let voters = by_shard.iter().flat_map(|all| dependable_voters(map, all, can_work));
-        let survives = Some(Survival::of(map, &config.places, voters));
+        let voters =
+            by_shard.iter().flat_map(|all| dependable_voters(map, all, &uncounted, can_work));
+        let reaches = |a, b| node_state.health.reaches(a, b) || uncounted.hear_each_other(a, b);
+        let survives = Some(Survival::of(map, &config.places, voters, reaches));
+        let running = || map.present().filter(|node| reports.contains_key(&node.id));
+        let links = running().flat_map(|a| running().filter(|b| a.id < b.id).map(move |b| [a, b]));
+        let links_down = links.filter(|[a, b]| !reaches(a.id, b.id));
         let describe = |node: &Member| NodeStatus {
             place: config.places.of(map, node).into(),
             disk_nearly_full: server.full_disks.is_nearly_full(node.id),
@@ -297,6 +307,7 @@ impl ClusterStatus {
         });
         Ok(ClusterStatus {
             lossy_links: lossy_links.collect(),
+            links_down: links_down.map(|ends| ends.map(|node| node.name.clone())).collect(),
             cluster: format!("{:016x}", map.cluster),
             map_version: map.version,
             active_version: config.versions.active,

@@ -159,10 +159,13 @@ impl Objects {
         Ok(Objects { store, on_disk, served_rights, turns, runtime: Runtime::new()? })
     }
 
-    /// Whether `error` is a failure of S3 that may pass, since it has taken a write before.
+    /// Whether `error` is a failure of S3 that may pass. An outage may if S3 has served anything
+    /// before, and a refusal if it has taken a write.
     pub fn may_recover_from(&self, error: &anyhow::Error) -> bool {
-        self.served_rights.load(Relaxed) & Right::Write as u8 != 0
-            && error.downcast_ref().is_some_and(|error| is_refusal(error) || is_outage(error))
+        let served = self.served_rights.load(Relaxed);
+        error.downcast_ref().is_some_and(|error| {
+            is_outage(error) && served != 0 || is_refusal(error) && served & Right::Write as u8 != 0
+        })
     }
 
     /// A disk's requests are made once, and take as long as they take.

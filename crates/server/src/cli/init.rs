@@ -304,8 +304,8 @@ impl Plan {
         let config = Config::parse(&self.config_of(&self.nodes[0])?)?;
         let map = config.bootstrap_config().map(0);
         let shards = (0..map.shards()).map(|shard| map.owners(shard).to_vec());
-        let sentence =
-            Survival::of(&map, &config.seed().places, shards).sentence(map.regions.len());
+        let sentence = Survival::of(&map, &config.seed().places, shards, |_, _| true)
+            .sentence(map.regions.len());
         Ok(match map.regions.len() {
             1 => format!("{sentence}. Three nodes or more can keep three copies."),
             copies => format!("It keeps {copies} copies; {sentence}."),

@@ -118,6 +118,9 @@ fn render(status: &ClusterStatus, all_shards: bool) -> String {
             problems.chain(node.disk_nearly_full.then(|| "has a disk that is nearly full".into()));
         text.extend(problems.map(|it| format!("\n{} {it}\n", node.name)));
     }
+    text.extend(
+        status.links_down.iter().map(|[a, b]| format!("\n{a} and {b} do not reach each other\n")),
+    );
     for (number, link) in status.lossy_links.iter().enumerate() {
         let (from, to, percent) = (&link.from, &link.to, link.lost_percent);
         let carrier = if link.on_quic { "QUIC" } else { "TCP" };

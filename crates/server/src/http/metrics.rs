@@ -19,10 +19,10 @@ use crate::feed::Feed;
 use crate::node::{NodeReport, NodeState, Server};
 use crate::shards::ShardsStats;
 
-pub fn render(server: &Server, feed: &Feed) -> String {
+pub fn render(server: &Server, feed: &Feed, is_restoring: bool) -> String {
     let mut registry = Registry::with_prefix("onetrip");
     registry.register_collector(Box::new(Reading {
-        report: NodeReport::of(server),
+        report: NodeReport { is_restoring, ..NodeReport::of(server) },
         shards: server.shards.stats(),
         node_state: server.node_state(),
         network_threads: server.endpoint.pool().busy_threads(),
@@ -166,9 +166,11 @@ impl Reading {
                 .map(|replica| (replica.shard.to_string(), value(&replica.status) as f64));
             out.gauges(name, help, "shard", values)
         };
-        by_shard("shard_serving", "1 if this node leads the shard and has recovered it.", &|s| {
-            s.serving.into()
-        })?;
+        by_shard(
+            "shard_serving",
+            "1 if this node leads the shard, has recovered it, and lets users in.",
+            &|s| (s.serving && !self.report.is_restoring).into(),
+        )?;
         by_shard("shard_recovering", "1 if it leads and is still recovering.", &|s| {
             (s.is_leader && !s.serving).into()
         })?;

@@ -169,7 +169,8 @@ impl Site {
                 self.top.get(TOP_LIFE, async { Ok(Top::gather_without_names(server).await) }).await,
             ),
             ("/metrics", Some((server, feed))) => {
-                (StatusCode::OK, OPEN_METRICS, metrics::render(server, feed).into())
+                let is_closed = server.is_restoring().await == Some(true);
+                (StatusCode::OK, OPEN_METRICS, metrics::render(server, feed, is_closed).into())
             }
             ("/readyz", Some((server, _))) => why_not_ready(server)
                 .await

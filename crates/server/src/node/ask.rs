@@ -69,6 +69,11 @@ impl Question {
                 };
                 spawn_blocking(measure).await.unwrap_or(Answer::Done)
             }
+            Question::Uncounted => {
+                let led = server.shards.statuses().into_iter().filter(|it| it.status.is_leader);
+                let voters = led.map(|it| (it.shard, it.status.uncounted)).collect();
+                Answer::Uncounted { voters, up: server.node_state().up.clone() }
+            }
             Question::ClearSlowLog => {
                 server.shards.activity().clear_slow_log();
                 Answer::Done

@@ -123,6 +123,8 @@ pub enum Question {
     ShardLoads,
     /// How large its shards are, and what copies of others it has room for. It needs version 0.7.
     ShardSizes,
+    /// Which voters its leaders do not count on. It needs version 0.7.
+    Uncounted,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -157,6 +159,12 @@ pub enum Answer {
         bytes: Vec<(ShardId, u64)>,
         /// What is free beyond the mark at which the disk is nearly full, if that is known.
         spare_bytes: Option<u64>,
+    },
+    Uncounted {
+        /// For each shard that it leads.
+        voters: Vec<(ShardId, Vec<onetrip_protocol::ids::ReplicaId>)>,
+        /// The nodes that it does hear.
+        up: Vec<NodeId>,
     },
 }
 

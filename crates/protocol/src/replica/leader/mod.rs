@@ -575,6 +575,13 @@ impl Leader {
         status.needed = self.membership.needed(core);
         let counts_all = self.voters_are_fit && core.committed.fence.barred.is_empty();
         status.is_whole = is_steady && counts_all && status.needed == status.voters;
+        let is_uncounted = |id: &ReplicaId| {
+            let fences = [self.fence(), &core.committed.fence];
+            fences.iter().any(|it| it.barred.contains(id) || it.excused.contains(id))
+                || !self.followers.is_nearly_caught_up(core, *id)
+        };
+        status.uncounted =
+            core.committed.members.voters.iter().copied().filter(is_uncounted).collect();
         status.bears_restart = is_steady && self.bears_restart;
         status.unordered_writes = self.shard.tail.unordered_writes();
         status.cache_bytes = self.shard.tail.cache_bytes();

@@ -37,7 +37,6 @@ pub fn take(
         attempts += 1;
     }
     release(target, backup.backup);
-    note_taken(target, backup.manifest.summary.taken_ms);
     Ok(backup.manifest)
 }
 

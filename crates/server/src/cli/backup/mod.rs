@@ -65,6 +65,7 @@ pub fn run(Args { target, to, cursor: cursor_path, follow }: Args) -> Result<()>
         None if follow => return for_the_owner_only(|| to_folder::follow(&target, &to)),
         None => for_the_owner_only(|| to_folder::run(&target, &to))?,
     };
+    attempts::note_taken(&target, summary.taken_ms);
     let cursor = summary.cursor().expect("a new backup has its markers");
     match to == stdout {
         true => eprintln!("the change feed goes on from {cursor}"),

@@ -37,6 +37,7 @@ pub fn follow(target: &Target, path: &Path) -> Result<()> {
         Some((manifest, _)) => Ok(manifest.summary),
         None => {
             take_whole(target, &folder, |backup| write_while_following(target, backup, &folder))
+                .inspect(|base| note_taken(target, base.taken_ms))
         }
     };
     let base = loop {
@@ -76,9 +77,17 @@ fn write_while_following(target: &Target, backup: &mut Unfinished, folder: &Fold
 fn take_whole(
     target: &Target,
     folder: &Folder,
-    write: impl FnMut(&mut Unfinished) -> Result<()>,
+    mut write: impl FnMut(&mut Unfinished) -> Result<()>,
 ) -> Result<Summary> {
     let earlier = find_unfinished(target, folder).context("nothing was changed")?;
+    // No other file may come first, or the folder would look like somebody else's. After a failure
+    // the nodes go on keeping the cells, if a run could resume from them.
+    let write = |backup: &mut Unfinished| {
+        if backup.manifest.parts.iter().all(Vec::is_empty) {
+            folder.begin(backup).inspect_err(|_| release(target, backup.backup))?;
+        }
+        write(backup)
+    };
     let manifest =
         take(target, earlier, write).map_err(|error| match error.is::<NoConditionalWrites>() {
             true => error,
@@ -135,11 +144,7 @@ fn find_unfinished(target: &Target, folder: &Folder) -> Result<Option<Unfinished
     Ok(Some(earlier))
 }
 
-/// After a failure the nodes go on keeping the cells, if a run could resume from them.
 fn write(target: &Target, backup: &mut Unfinished, folder: &Folder) -> Result<()> {
-    if backup.manifest.parts.iter().all(Vec::is_empty) {
-        folder.begin(backup).inspect_err(|_| release(target, backup.backup))?;
-    }
     reading::read(target, backup, folder)?;
     folder.finish(&backup.manifest)
 }

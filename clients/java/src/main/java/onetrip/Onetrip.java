@@ -71,6 +71,7 @@ public final class Onetrip {
         var pool = new ConnectionPoolConfig();
         pool.setMaxTotal(CONNECTIONS);
         pool.setMaxIdle(CONNECTIONS);
+        pool.setFairness(true);
         var provider = new PooledConnectionProvider(connections, pool);
         return RedisClient.builder().hostAndPort(node).clientConfig(patient).connectionProvider(provider).build();
     }
