@@ -10,9 +10,8 @@ the header was sound. Each bug was in something that was decided beside it.
 | List them all. | Each push would rewrite 180 kB for 15,000 waiters. |
 | A full line drops its youngest waiter and leaves a marker, which moves on after 1.5 s. | The usher cannot know of a waiter that was just dropped, so it must wait. Workers with timeouts of a second would all stand behind such a marker for their whole wait. Not built. |
 | The usher writes its guests into the line. | A guest may have been served elsewhere, and would then hold the line up for 1.5 s. Only a try can check the token. Not built. |
-| **Every try joins the line, and the usher folds those that are its guests.** | Chosen. Nobody leaves the line before somebody knows of it. |
-
-If waiters come faster than they are folded, a line stops at 1,024, and a first try is made again.
+| Every try joins the line, up to 1,024, and the usher folds those that are its guests. | Built first. Each newcomer then rewrote up to 12 kB. With 3,000 workers and timeouts of a second, on a crowded machine, 45% of the pops were refused, where 0.6.0 refused none. |
+| **A newcomer to a full line writes nothing, and the usher counts it in. Nobody is dropped.** | Chosen. Such a pop waits from a round trip later, which no caller can tell from a slower first try. |
 
 The simulator ran it with lines of one and two waiters. Of its first 98 schedules, 26 failed:
 
@@ -21,6 +20,12 @@ The simulator ran it with lines of one and two waiters. Of its first 98 schedule
 | A fold that ran again took a waiter for listed which was not. A change of leader could do the same. | A fold names the waiters that it takes for listed, and the shard counts those that it lacks. |
 | A waiter that had been served was counted as folded until its reply came. That was stuck behind the write that waited for the overflow. | The usher hears when the leader's own run ends a wait, for all the pop's keys. An overflow grows only by folds. |
 | Folds were repeated on a timer, and kept a clogged session clogged. | A fold is repeated only once it has failed. |
+
+With 15,000 waiters on one key, a job took 6.8 ms of the leader's processor, against 4.3 ms with them on
+500 keys. That is one run on a crowded machine. With 0.6.0 the outside test had measured 79 to 99 ms.
+
+The simulator still runs no moves, put-backs or restores. Two more breaks were written, for a paused
+usher and for a new one. Its guests come too promptly to notice either, so unit tests cover those rules.
 
 ## Silence
 

@@ -12,7 +12,7 @@ try never asked that count, and a new leader began with none.
 
 ## The fix
 
-No try drops a waiter. The usher [folds](../folded-waiters.md) them into an overflow, which is in
+No try drops a waiter. The usher [folds](../folded-waiters.md) the youngest into an overflow, which is in
 the line.
 
 ## The test

@@ -80,7 +80,7 @@ pub const LOAN_MS: u64 = WATCH_ABSENT_MS;
 /// The waiters that a key's header keeps listing, since each push rewrites it. Younger ones are
 /// folded until there is room for them.
 pub const LINE_WAITERS: usize = 256;
-/// If waiters come faster than they are folded, no more join a line of this length.
+/// Older waiters may come back faster than younger ones are folded, but only up to this length.
 pub const LONGEST_LINE: usize = 4 * LINE_WAITERS;
 
 /// How long the record of an abort is kept if its coordinator never comes back for it.

@@ -9,7 +9,8 @@
 //! - A wait ends with a try too, so the log decides between nil and an element.
 //!
 //! Invariant: a waiter stays in its line, listed or [folded](Fold), until its wait ends or it is
-//! [passed over](pass_over). No try pushes another one out.
+//! [passed over](pass_over). No try pushes another one out. One that finds a line full waits from
+//! when the usher has added it to the overflow.
 //!
 //! Invariant: an element leaves its key only by an ordinary atomic pop. The line decides when that
 //! may run, and never what it answers.
@@ -25,9 +26,6 @@ use crate::keyspace::{Header, Slot, layout};
 use crate::program::kind;
 use crate::wire::{Put, Reader};
 use crate::{Command, Key, Release, Reply};
-
-/// What a try answers if one of its lines is too long to join just now. It has changed nothing.
-pub const NO_ROOM: Reply = Reply::Int(-1);
 
 /// What a try says of its wait. It follows the program's calls, so no fingerprint covers it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -275,13 +275,18 @@ fn a_key_that_is_kept_for_a_waiter_holds_up_the_expiry_of_no_other() {
 }
 
 #[test]
-fn a_line_that_is_too_long_takes_no_newcomer_and_drops_nobody() {
+fn a_full_line_takes_an_older_waiter_but_no_newcomer_and_drops_nobody() {
     let shard = &mut Shard::default();
-    let waits = Vec::from_iter((0..limits::LONGEST_LINE).map(|_| begin(shard, "BLPOP k 0")));
+    let oldest = begin(shard, "BLPOP k 0");
+    shard.submit(&turn::pass_over(&Key::user(b"k"), &[oldest.id()], shard.now_ms));
+    let waits = Vec::from_iter((0..limits::LINE_WAITERS).map(|_| begin(shard, "BLPOP k 0")));
     let late = begin(shard, "BLPOP j k 0");
-    assert_eq!(shard.submit(&late.first_try()), turn::NO_ROOM);
-    assert_eq!(listed(shard, "k"), Vec::from_iter(waits.iter().map(Wait::id)));
-    assert_eq!(listed(shard, "j"), [0; 0]);
+    shard.submit(&oldest.next_try());
+    assert_eq!(
+        listed(shard, "k"),
+        Vec::from_iter([&oldest].into_iter().chain(&waits).map(Wait::id))
+    );
+    assert_eq!(listed(shard, "j"), [late.id()]);
 }
 
 fn fold(shard: &mut Shard, fold: &Fold) {

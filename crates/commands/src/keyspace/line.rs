@@ -168,11 +168,8 @@ impl Line {
 
     /// How many may be ahead of the waiter, or would be if it joined.
     pub fn rank_of(&self, waiter: &Waiter) -> usize {
-        let kind = waiter.is_for_sorted_set;
-        let ahead = &self.all()[..self.position_of(waiter)];
-        let folded = self.overflow(kind).filter(|it| it.from < waiter.place());
-        ahead.iter().filter(|it| it.is_for_sorted_set == kind).count()
-            + folded.map_or(0, |it| it.count as usize)
+        let folded = self.overflow(waiter.is_for_sorted_set).filter(|it| it.from < waiter.place());
+        self.listed_ahead_of(waiter) + folded.map_or(0, |it| it.count as usize)
     }
 
     /// When the oldest and the youngest of those began to whom `length` elements are owed. A folded
@@ -193,9 +190,16 @@ impl Line {
         }
     }
 
-    /// Whether the waiter is listed, or may join.
-    pub fn has_room_for(&self, id: WaiterId) -> bool {
-        self.all().len() < limits::LONGEST_LINE || self.find(id).is_some()
+    /// Whether the waiter is listed, or may join. A crowd's newcomers write nothing, and the usher
+    /// adds them to the overflow as they become its guests.
+    fn has_room_for(&self, waiter: &Waiter) -> bool {
+        let is_near = waiter.is_urgent || self.listed_ahead_of(waiter) < limits::LINE_WAITERS;
+        is_near && self.all().len() < limits::LONGEST_LINE || self.find(waiter.id).is_some()
+    }
+
+    fn listed_ahead_of(&self, waiter: &Waiter) -> usize {
+        let ahead = &self.all()[..self.position_of(waiter)];
+        ahead.iter().filter(|it| it.is_for_sorted_set == waiter.is_for_sorted_set).count()
     }
 
     fn position_of(&self, waiter: &Waiter) -> usize {
@@ -203,8 +207,11 @@ impl Line {
         position.unwrap_or_else(|| self.all().partition_point(|it| it.place() < waiter.place()))
     }
 
-    /// The line with the waiter in it. One that is there already keeps its place.
+    /// The line with the waiter in it, if there is room. One that is there already keeps its place.
     pub fn with(&self, waiter: Waiter, now_ms: u64) -> Line {
+        if !self.has_room_for(&waiter) {
+            return self.clone();
+        }
         let (mut waiters, position) = (self.all().to_vec(), self.position_of(&waiter));
         match waiters.get_mut(position).filter(|it| it.id == waiter.id) {
             Some(present) => {

@@ -29,12 +29,10 @@ pub fn reply_unless_in_turn(
     let id = turn::id_of(scope.slots.last().expect("it has a token").key);
     let is_for_sorted_set = pop.is_of_sorted_sets();
     let mut us = Waiter { is_for_sorted_set, ..Waiter::at((turn.since_ms, turn.serial, id)) };
-    let (mut is_in_all_lines, mut has_room) = (true, true);
+    let mut is_in_all_lines = true;
     for &key in pop.sources() {
-        let line = &scope.slot(key)?.header.line;
-        has_room &= line.has_room_for(id);
         // A repeat keeps the place of its first send, also in a line that has passed it over.
-        match line.find(id) {
+        match scope.slot(key)?.header.line.find(id) {
             Some(listed) => (us.since_ms, us.serial) = (listed.since_ms, listed.serial),
             None => is_in_all_lines = false,
         }
@@ -70,9 +68,6 @@ pub fn reply_unless_in_turn(
     };
     if may_end && !filled.iter().any(|it| it.has_one_for_us) {
         return Ok(Some(ENDED));
-    }
-    if !has_room {
-        return Ok(Some(turn::NO_ROOM));
     }
     // It can take what a later key owes it only once the earlier ones are empty.
     let awaited = filled.iter().rev().find(|it| it.has_one_for_us && it.is_waited_on);

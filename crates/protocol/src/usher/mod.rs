@@ -383,19 +383,22 @@ impl Usher {
         };
         let folded =
             Vec::from_iter(order.iter().skip(self.room()).filter(may_fold).map(|it| it.place));
-        if folded.is_empty() && view.overflow.is_none() {
+        // Some guests may then have found the line full.
+        let is_crowded = self.roll.count().max(listed.len()) >= limits::LINE_WAITERS;
+        if folded.is_empty() && view.overflow.is_none() && !is_crowded {
             return;
         }
         // Some of those that an earlier leader has folded may have yet to come.
         let is_new = self.ran_us < PATIENCE_US;
+        let everybody = (u64::MAX, u16::MAX, WaiterId::MAX);
+        let (from, count) = self.roll.folded(view.overflow.map_or(everybody, |it| it.from), listed);
+        // The roll may have some whose waits have ended, so only a crowd's newcomers add to it.
+        let seen_count = view.overflow.map_or(0, |it| it.count as usize);
+        let count = if is_crowded { count } else { count.min(seen_count) };
         let (from, count) = match view.overflow {
-            Some(seen) if is_new => (Some(seen.from), seen.count as usize),
-            // The roll may have some whose waits have ended, and the overflow is a bound too.
-            Some(seen) => {
-                let (from, count) = self.roll.folded(seen.from, listed);
-                (from.map(|it| it.max(seen.from)), count.min(seen.count as usize))
-            }
-            None => (None, 0),
+            Some(seen) if is_new => (Some(seen.from), count.max(seen_count)),
+            Some(seen) => (from.map(|it| it.max(seen.from)), count),
+            None => (from.filter(|_| count > 0), count),
         };
         // A repeat works its place out anew, so the line and the roll may differ by a little.
         let places = folded.iter().flat_map(|&it| [Some(it), self.roll.place(it.2)]);

@@ -26,6 +26,10 @@ struct Entry {
 }
 
 impl Roll {
+    pub fn count(&self) -> usize {
+        self.order.len()
+    }
+
     pub fn place(&self, id: WaiterId) -> Option<Place> {
         self.entries.get(&id).map(|entry| entry.place)
     }

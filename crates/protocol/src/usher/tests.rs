@@ -53,8 +53,9 @@ fn a_poll_looks_only_at_the_front_of_a_crowd() {
     let mut usher = leading(15_000, 1..=limits::LINE_WAITERS as u64);
     (1..=15_000).for_each(|id| usher.handle_attend((0, id), place(id), false));
     let looks = Cell::new(0);
-    let offers = usher.poll(0, |_| looks.replace(looks.get() + 1) == usize::MAX);
-    assert_eq!([offers.len(), looks.get()], [limits::LINE_WAITERS; 2]);
+    let actions = usher.poll(0, |_| looks.replace(looks.get() + 1) == usize::MAX);
+    let offers = actions.iter().filter(|it| matches!(it, Action::Offer(_)));
+    assert_eq!([offers.count(), looks.get()], [limits::LINE_WAITERS; 2]);
 }
 
 #[test]
@@ -65,4 +66,14 @@ fn a_new_leader_keeps_the_overflow_until_its_waiters_have_had_time_to_come() {
     assert_eq!(poll_for(&mut usher, 0..PATIENCE_US, false), []);
     let fold = Fold { seen: Some(overflow), overflow: None, ids: Vec::new(), relisted: Vec::new() };
     assert_eq!(poll_for(&mut usher, PATIENCE_US..2 * PATIENCE_US, false), [Action::Fold(fold)]);
+}
+
+#[test]
+fn a_guest_that_has_found_the_line_full_is_added_to_the_overflow() {
+    let last = limits::LINE_WAITERS as u64;
+    let mut usher = leading(0, 1..=last);
+    (1..=last + 2).for_each(|id| usher.handle_attend((0, id), place(id), false));
+    let overflow = Some(Overflow { from: place(last + 1), count: 2, revision: 0 });
+    let fold = Fold { seen: None, overflow, ids: Vec::new(), relisted: Vec::new() };
+    assert_eq!(usher.poll(0, |_| false), [Action::Fold(fold)]);
 }

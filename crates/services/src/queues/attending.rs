@@ -1,7 +1,6 @@
 //! A pop's time in its keys' lines, as its caller's node spends it.
 
 use std::collections::{BTreeSet, HashSet};
-use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
@@ -10,7 +9,7 @@ use bytes::Bytes;
 use onetrip_commands::restore::{Gate, RESTORING};
 use onetrip_commands::turn::{self, Wait};
 use onetrip_commands::{Command, Placement};
-use onetrip_driver::{Error, Outcome, Sent, Uptime};
+use onetrip_driver::{Error, Pending, Sent, Uptime};
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::version::Version;
 use parking_lot::Mutex;
@@ -33,7 +32,6 @@ const OVERTIME: Duration = Duration::from_millis(500);
 const STUCK_AFTER: Duration = Duration::from_millis(250);
 /// The ushers hear of a first try that has had no reply for so long.
 const EXPECTED_AFTER: Duration = Duration::from_millis(500);
-const NO_ROOM: &str = "too many pops have just begun to wait for one of these keys";
 const LONGEST_LOOK_AFTER: Duration = Duration::from_secs(1);
 
 /// What the tasks of one wait share.
@@ -47,9 +45,6 @@ struct Waiting {
     has_ended: AtomicBool,
 }
 
-/// A first try that is under way.
-type FirstTry<'a> = Pin<&'a mut (dyn Future<Output = Outcome> + Send)>;
-
 /// Tells an usher, as a visit is given up, if that is because the wait has ended.
 struct Farewell<'a>(&'a Waiting, &'a Line, u64);
 
@@ -59,20 +54,6 @@ impl Drop for Farewell<'_> {
         if waiting.has_ended.load(SeqCst) {
             line.send(&Message::Ended(number));
         }
-    }
-}
-
-/// Makes a first try until the pop's lines have room for it.
-async fn try_first(node: Arc<Node>, attempt: Command, sent: Sent) -> Outcome {
-    loop {
-        let done = node.client.submit_sent_at(attempt.clone(), sent).await?;
-        if done.reply != turn::NO_ROOM.encode() {
-            return Ok(done);
-        }
-        if sent.time().elapsed() >= node.client.request_timeout() / 2 {
-            return Err(Error::TryAgain(NO_ROOM));
-        }
-        sleep(RETRY_AFTER).await;
     }
 }
 
@@ -106,8 +87,8 @@ impl Call {
     }
 
     pub(super) async fn try_and_wait_in_line(&mut self, limits: &mut Limits<'_>) -> Ending {
-        let (mut wait, node) = (self.new_wait(), self.waiters.node.clone());
-        let mut first = pin!(try_first(node, wait.first_try(), self.request.sent));
+        let mut wait = self.new_wait();
+        let mut first = self.client().submit_sent_at(wait.first_try(), self.request.sent);
         // A repeat may be in line already, and its try stuck behind a write that waits for it.
         let is_shared = self.request.token.shared().is_some();
         let patience = if is_shared { STUCK_AFTER } else { EXPECTED_AFTER };
@@ -143,7 +124,7 @@ impl Call {
     pub(super) async fn wait_in_line(
         &mut self,
         wait: Wait,
-        first: Option<FirstTry<'_>>,
+        first: Option<Pending>,
         limits: &mut Limits<'_>,
     ) -> Ending {
         let (node, caller) = (self.waiters.node.clone(), self.caller.clone());
@@ -162,7 +143,7 @@ impl Call {
         &mut self,
         waiting: &Waiting,
         (tasks, mut news): (&mut JoinSet<Bytes>, mpsc::Receiver<News>),
-        first: Option<FirstTry<'_>>,
+        first: Option<Pending>,
         limits: &mut Limits<'_>,
     ) -> Ending {
         if let Some(first) = first {
