@@ -27,7 +27,7 @@ const OVERTAKEN: &str =
     "TRYAGAIN another send under this ONCE token has just found no such code; that was refusal ";
 
 /// What tells the sends that a refusal holds for from those that the application makes after it.
-/// It needs version 0.6.
+/// It needs version 0.7.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Sender {
     /// A hash of its batch's token. All the batch's sends get the same answer.

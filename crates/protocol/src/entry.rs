@@ -137,7 +137,7 @@ pub enum Op {
     Fence(Box<Fence>),
     /// See [`crate::state::State::stalled`].
     Stalled(Vec<Bytes>),
-    /// Another request's effects begin. See [`crate::causes`]. It needs version 0.6.
+    /// Another request's effects begin. See [`crate::causes`]. It needs version 0.7.
     Cause {
         /// How many effects the entry has had since its previous cause.
         after_effects: usize,

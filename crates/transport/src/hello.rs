@@ -2,7 +2,7 @@
 //!
 //! The dialer sends a [`Preamble`] in the clear, starts TLS if the cluster uses it, and sends a
 //! [`Hello`] that says who it is and whom it means to reach. The node answers with a [`Welcome`] or
-//! a [`Refusal`]. From version 0.6 on, a node's welcome to another is followed by its timestamp, in
+//! a [`Refusal`]. From version 0.7 on, a node's welcome to another is followed by its timestamp, in
 //! the same frame.
 
 use onetrip_protocol::ids::{ClientId, NodeId, Region};

@@ -134,7 +134,7 @@ impl Current {
         postcard::from_bytes(&encoded).map_err(|_| malformed())
     }
 
-    /// What replaces these libraries with `next`. It needs version 0.6. No other change that is
+    /// What replaces these libraries with `next`. It needs version 0.7. No other change that is
     /// under way may have the same `sender`.
     pub fn replacement(&self, next: &Libraries, shards: u16, sender: u64) -> Replacement {
         let encoded = next.encode();

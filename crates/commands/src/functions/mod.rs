@@ -207,7 +207,7 @@ fn has_error(reply: &Reply, error: &Reply) -> bool {
     replies.contains(error)
 }
 
-/// The FCALL, or FCALL_RO, with these [checked](check_key_count) arguments. It needs version 0.6.
+/// The FCALL, or FCALL_RO, with these [checked](check_key_count) arguments. It needs version 0.7.
 pub fn call(args: &[Bytes], is_read_only: bool) -> Result<Op, Reply> {
     let verb = Bytes::from_static(if is_read_only { b"FCALL_RO" } else { b"FCALL" });
     Ok(match Op::parse([&[verb], args].concat())? {

@@ -79,7 +79,7 @@ impl Pasted {
         Ok(self.swap(&encode(next, self.stage)))
     }
 
-    /// The same for going on to a later stage. It needs version 0.6.
+    /// The same for going on to a later stage. It needs version 0.7.
     pub fn advance_to(&self, stage: Stage) -> Command {
         let none = Libraries::default();
         let libraries = if stage == Stage::Sealed { &self.libraries } else { &none };

@@ -203,7 +203,7 @@ pub struct Plan {
     pub keys: u64,
     /// How many were caught halfway.
     pub transactions: u64,
-    /// Every shard needs them, under version 0.6.
+    /// Every shard needs them, under version 0.7.
     pub libraries: Libraries,
     /// The cells that keep TIME from going back. Keys share them, so every shard needs them all.
     /// Only version 0.5 takes them.

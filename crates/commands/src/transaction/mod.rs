@@ -261,7 +261,7 @@ pub enum Step {
     Verify(Receipt),
     /// Answers [`StepReply::GaveWay`].
     GiveWay,
-    /// Answers [`StepReply::TooLarge`]. It needs version 0.6.
+    /// Answers [`StepReply::TooLarge`]. It needs version 0.7.
     TooLarge,
 }
 

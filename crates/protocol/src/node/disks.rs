@@ -39,7 +39,7 @@ pub(super) enum Opinion {
     /// It has seen this disk at a higher LSN than it started with.
     Stale { seen: u64 },
     /// As `Vouch`, but it may have been removed, so its answer does not show that the peer's map is
-    /// current. From version 0.6 on.
+    /// current. From version 0.7 on.
     Unseated,
 }
 

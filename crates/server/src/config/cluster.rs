@@ -63,7 +63,7 @@ pub struct ClusterConfig {
     pub settings: ClusterSettings,
     /// A user with two passwords is listed twice, with the older first.
     pub users: Vec<User>,
-    /// By name, for the users that have been given any. It needs version 0.6.
+    /// By name, for the users that have been given any. It needs version 0.7.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub user_settings: BTreeMap<String, UserSettings>,
     /// Every password that a config file has given the cluster. Those files outlive a revocation,
@@ -85,11 +85,11 @@ pub struct ClusterConfig {
     /// The nodes that should lead nothing.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub cordoned: BTreeSet<NodeId>,
-    /// It is empty until version 0.6 is active, since 0.5.0 would drop it.
+    /// It is empty until version 0.7 is active, since 0.5.0 would drop it.
     #[serde(skip_serializing_if = "Places::is_empty")]
     pub places: Places,
     /// The shards that an operator has moved, each with its node. Balancing leaves them there. It
-    /// needs version 0.6.
+    /// needs version 0.7.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub pinned: BTreeSet<(ShardId, NodeId)>,
     /// A lone node has created the cluster unasked, and a restore may be meant to fill it. It

@@ -40,7 +40,7 @@ impl Position {
 }
 
 /// What the changes of one transaction have in common, encoded. It is empty for changes that were
-/// logged before version 0.6.
+/// logged before version 0.7.
 #[derive(Default)]
 pub struct Transaction(Vec<u8>);
 

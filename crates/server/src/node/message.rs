@@ -60,7 +60,7 @@ pub enum NodeCall {
     ReadChanges(PageRequest),
     /// The same, for the names of changed keys alone.
     ReadChangedKeys(PageRequest),
-    /// As `ReadFeed`, but only for the keys that match. It needs version 0.6.
+    /// As `ReadFeed`, but only for the keys that match. It needs version 0.7.
     ReadMatchingFeed {
         request: PageRequest,
         pattern: bytes::Bytes,
@@ -119,7 +119,7 @@ pub enum Question {
     },
     /// Has a node that is about to be removed end its blocking pops, and take none for a timeout.
     EndPops,
-    /// What its leaders have been running, by shard alone. It needs version 0.6.
+    /// What its leaders have been running, by shard alone. It needs version 0.7.
     ShardLoads,
     /// How large its shards are, and what copies of others it has room for. It needs version 0.7.
     ShardSizes,
