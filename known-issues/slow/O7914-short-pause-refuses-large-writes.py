@@ -8,7 +8,9 @@ import time
 from _crowd import in_background
 from lab import CONTROL, Err, Lab, not_set_up, verdict
 
-SAVERS, VALUE, PATIENCE_S = 50, os.urandom(100_000), 3.5
+random.seed(1)
+
+SAVERS, VALUE, PATIENCE_S = 50, random.Random(1).randbytes(100_000), 3.5
 calls, is_over = [], False
 
 

@@ -1,12 +1,12 @@
 """Pipelines of nothing but reads get TRYAGAIN once dozens of connections read long values of one tag."""
 
 import collections
-import os
+import random
 
 from _crowd import in_background
 from lab import CONTROL, Lab, enc, verdict
 
-READERS, DEPTH, VALUE = 30, 100, os.urandom(16_000 if CONTROL else 30_000)
+READERS, DEPTH, VALUE = 30, 100, random.Random(1).randbytes(16_000 if CONTROL else 30_000)
 KEYS = [f"{{world}}:chunk:{number}" for number in range(8)]
 failed = []
 

@@ -6,6 +6,8 @@ import time
 
 from lab import CONTROL, Lab, verdict
 
+random.seed(1)
+
 with Lab("late-nil", "five-regions", workers=2, io_threads=2) as lab:
     keys, late = [("{q}" if CONTROL else "") + name for name in ("high", "default", "low")], []
     for key in keys:

@@ -207,7 +207,12 @@ fn many_streams_with_a_large_entry_each_are_handed_out_in_parts() {
 
 #[test]
 fn an_entry_is_not_idle_for_the_time_that_its_delivery_was_on_its_way() {
-    for line in ["XREADGROUP GROUP g ana STREAMS k >", "XCLAIM k g ana 0 1-0 FORCE"] {
+    for (line, idle_ms) in [
+        ("XREADGROUP GROUP g ana STREAMS k >", 0),
+        ("XCLAIM k g ana 0 1-0 FORCE", 0),
+        // By the time of sending, which the rest of its block or chain goes by, it is 1,000.
+        ("XCLAIM k g ana 0 1-0 FORCE IDLE 1000", 2_700),
+    ] {
         let mut shard = Shard { now_ms: 1, ..Shard::default() };
         backlog(&mut shard, "k", 1, &["f", "v"]);
         shard.now_ms = 5_000;
@@ -218,6 +223,11 @@ fn an_entry_is_not_idle_for_the_time_that_its_delivery_was_on_its_way() {
             panic!("it has not run")
         };
         shard.apply(effects);
-        assert_eq!(shard.run("XPENDING k g IDLE 1 - + 9"), Reply::Array(Vec::new()), "{line}");
+        let pending = [Reply::bulk("1-0"), Reply::bulk("ana"), Reply::Int(idle_ms)];
+        let Reply::Array(found) = shard.run("XPENDING k g - + 9") else { panic!("{line}") };
+        assert!(
+            matches!(&found[..], [Reply::Array(it)] if it[..3] == pending),
+            "{line}: {found:?}"
+        );
     }
 }

@@ -86,8 +86,9 @@ pub struct Info {
     pub shards: u16,
     pub once_ttl: Duration,
     pub request_timeout: Duration,
-    /// For how long the node has not heard from a majority of regions.
-    pub silence: Duration,
+    /// For how long the node has not heard from a majority of regions. Releases before 0.7.0 do
+    /// not say.
+    pub silence: Option<Duration>,
 }
 
 impl Info {
@@ -106,7 +107,7 @@ impl Info {
             shards: number("shards")?.try_into().ok().filter(|&shards| shards > 0)?,
             once_ttl: Duration::from_secs(number("once_ttl_s")?),
             request_timeout: Duration::from_millis(number("request_timeout_ms")?),
-            silence: Duration::from_millis(number("majority_heard_ms_ago").unwrap_or(0)),
+            silence: number("majority_heard_ms_ago").map(Duration::from_millis),
         })
     }
 }
@@ -207,6 +208,10 @@ impl Link {
             None => {}
         }
         link.clock = Clock::read(&link.receive().await?, freezes);
+        // It has SENT but not our other options, and would run a batch's commands with no token.
+        if link.clock.is_some() && link.info.as_ref().is_some_and(|info| info.silence.is_none()) {
+            return Err(refusal("ERR this node runs Onetrip 0.6.0; upgrade the nodes first"));
+        }
         Ok(link)
     }
 
@@ -289,5 +294,37 @@ impl Link {
     pub fn is_usable(&mut self) -> bool {
         self.poll_read(&mut Context::from_waker(Waker::noop())).is_pending()
             && self.input.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// Dials a node that gives these replies to INFO and SENT.
+    async fn dial(more_info: &str, sent: &str) -> io::Result<()> {
+        let info = format!(
+            "cluster_id:1\r\nregion:a\r\nregions:a\r\naddresses_in_other_regions:\r\nshards:1\r\n\
+             once_ttl_s:9\r\nrequest_timeout_ms:9\r\n{more_info}"
+        );
+        let replies = format!("${}\r\n{info}\r\n{sent}\r\n", info.len());
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let (address, freezes) = (listener.local_addr()?.to_string(), Freezes::default());
+        let answer = async {
+            let (mut tcp, _) = listener.accept().await?;
+            tcp.write_all(replies.as_bytes()).await.map(|()| tcp)
+        };
+        tokio::try_join!(Link::dial(&address, None, Arc::default(), &freezes), answer).map(drop)
+    }
+
+    #[tokio::test]
+    async fn a_node_of_0_6_0_is_refused_and_those_before_and_after_are_not() {
+        let clock = "*2\r\n:1\r\n:1";
+        assert!(dial("", clock).await.unwrap_err().to_string().contains("upgrade the nodes first"));
+        dial("", "-ERR unknown command").await.unwrap();
+        dial("majority_heard_ms_ago:0\r\n", clock).await.unwrap();
     }
 }

@@ -303,7 +303,8 @@ impl Watcher {
         view.once_ttl = info.once_ttl;
         view.request_timeout = view.request_timeout.max(info.request_timeout);
         let node = self.nodes.entry(address.clone()).or_default();
-        node.health = if info.silence < CUT_OFF_AFTER { Health::Well } else { Health::Impaired };
+        node.health =
+            if info.silence < Some(CUT_OFF_AFTER) { Health::Well } else { Health::Impaired };
         (node.region, node.link, self.needs_login) = (region, Some(finding.link), false);
         if node.round_trip.is_zero() || finding.round_trip < node.round_trip {
             node.round_trip = finding.round_trip;

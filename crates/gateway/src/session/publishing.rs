@@ -117,16 +117,17 @@ async fn claim_behind(
     all_have_succeeded: oneshot::Receiver<()>,
 ) -> Option<Result<Claim, Reply>> {
     let mut claim = place.claim().await;
+    // This comes first, so that all the rows of a batch wait side by side.
+    let began = Instant::now();
+    while matches!(claim, Ok(Claim::Lost(None))) && began.elapsed() < WAIT_FOR_REPORT {
+        tokio::time::sleep(ASK_FOR_REPORT_EVERY).await;
+        claim = place.claim().await;
+    }
     if claim.is_ok() && all_have_succeeded.await.is_err() {
         if let Ok(Claim::Won(turn)) = claim {
             turn.pass_on().await;
         }
         return None;
-    }
-    let began = Instant::now();
-    while matches!(claim, Ok(Claim::Lost(None))) && began.elapsed() < WAIT_FOR_REPORT {
-        tokio::time::sleep(ASK_FOR_REPORT_EVERY).await;
-        claim = place.claim().await;
     }
     Some(claim)
 }

@@ -97,7 +97,8 @@ pub(super) fn claim(mut call: Call) -> Answer {
         let now_ms = call.delivery_ms();
         let past = |ms: Option<u64>| ms.unwrap_or(u64::MAX).min(now_ms);
         match name {
-            "IDLE" => claim.delivered_ms = past(now_ms.checked_sub_signed(number()?)),
+            // The commands behind it judge idleness by this time, and must find no less.
+            "IDLE" => claim.delivered_ms = past(claim.now_ms.checked_sub_signed(number()?)),
             "TIME" => claim.delivered_ms = past(u64::try_from(number()?).ok()),
             "RETRYCOUNT" => claim.deliveries = u64::try_from(number()?).ok(),
             _ => last_id = syntax::id(value)?,
