@@ -1,7 +1,6 @@
 """A change of leader gets plain writes refused at once, if their shard is taking large values."""
 
 import collections
-import os
 import random
 import time
 

@@ -14,7 +14,7 @@ use onetrip_commands::{
 
 /// Pops `a`, runs `meanwhile`, puts `a` back, and gives the shard.
 fn put_back_after(filling: &[&str], pop: &str, meanwhile: impl FnOnce(&mut Shard)) -> Shard {
-    let mut shard = Shard::default();
+    let mut shard = Shard { lends_as_0_7: true, ..Shard::default() };
     filling.iter().for_each(|line| assert!(!shard.run(line).is_error()));
     let undo = shard.borrow(pop, "token");
     meanwhile(&mut shard);
@@ -394,7 +394,7 @@ fn an_element_enters_no_list_that_has_replaced_its_emptied_queue() {
 #[test]
 fn a_key_gets_no_other_type_until_its_borrowers_have_nothing_out() {
     let lent = || {
-        let mut shard = Shard::default();
+        let mut shard = Shard { lends_as_0_7: true, ..Shard::default() };
         shard.run("RPUSH k a");
         shard.borrow("BLPOP k 0", "token");
         shard.now_ms += 60_000;
@@ -428,4 +428,25 @@ fn a_key_gets_no_other_type_until_its_borrowers_have_nothing_out() {
     for line in ["SET k v", "MSET k v", "SETEX k 9 v"] {
         assert!(!is_held(&mut lent(), line).0, "{line}");
     }
+}
+
+#[test]
+fn a_loan_of_an_earlier_release_outlasts_its_queues_renaming_away_and_back() {
+    let mut shard = Shard::default();
+    shard.run("RPUSH k a b");
+    let undo = shard.borrow("BLPOP k 0", "token");
+    shard.run("RENAME k away");
+    send(&mut shard, "RENAME away k");
+    undo.iter().for_each(|part| _ = shard.submit(&part.clone().dated(shard.now_ms)));
+    assert_eq!(shard.run("LRANGE k 0 -1"), list("a b"));
+}
+
+#[test]
+fn a_trim_of_another_type_drops_no_lent_element() {
+    assert_eq!(list_after(|shard| _ = send(shard, "ZREMRANGEBYRANK k 0 -1")), list("a"));
+    let trim = |shard: &mut Shard| _ = send(shard, "LTRIM k 1 0");
+    assert_eq!(
+        put_back_after(&["ZADD k 1 a"], "BZPOPMIN k 0", trim).run("ZRANGE k 0 -1"),
+        list("a")
+    );
 }

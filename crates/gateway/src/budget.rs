@@ -34,6 +34,8 @@ pub struct Budget {
 pub struct Account {
     pub may_write: bool,
     held_bytes: AtomicUsize,
+    /// The part of those that its waiting pops hold.
+    waiters_bytes: AtomicUsize,
     /// How many of its reservations are in use, the turn to make the next, and word of their end.
     reservations: AtomicUsize,
     turn: Mutex<()>,
@@ -111,12 +113,13 @@ impl Budget {
     ) -> Result<Permit, Reply> {
         let bytes = keys.saturating_sub(1) * WAITED_KEY_BYTES;
         if bytes > 0
-            && account.held_bytes.load(Relaxed) + bytes > self.allowance_bytes(&account) / 2
+            && account.waiters_bytes.load(Relaxed) + bytes > self.allowance_bytes(&account) / 2
         {
             return Err(Reply::error(
                 "TRYAGAIN this user's pops wait for too many keys at this node; see memory_mb",
             ));
         }
+        account.waiters_bytes.fetch_add(bytes, Relaxed);
         Ok(self.permit(account, Holder::Waiter, bytes))
     }
 
@@ -200,6 +203,7 @@ impl Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
+        let bytes = self.bytes;
         self.set_bytes(0);
         match self.holder {
             Holder::Connection => _ = self.budget.connections.fetch_sub(1, Relaxed),
@@ -207,7 +211,7 @@ impl Drop for Permit {
                 self.account.reservations.fetch_sub(1, Relaxed);
                 self.account.released.notify_one();
             }
-            Holder::Waiter => {}
+            Holder::Waiter => _ = self.account.waiters_bytes.fetch_sub(bytes, Relaxed),
         }
     }
 }
@@ -250,6 +254,8 @@ mod tests {
         assert!(admit(1).is_some());
         drop(admitted);
         assert!(admit(128).is_some());
+        let _buffers = budget.permit(account.clone(), Holder::Connection, LIMIT_BYTES / 2);
+        assert!(admit(2).is_some(), "only other pops count against it");
     }
 
     #[tokio::test]

@@ -229,6 +229,7 @@ impl Header {
             id,
             latest_ms,
             is_of_sorted_set,
+            notes_renames,
             is_renamed,
             borrowers,
             lost_deadline_ms,
@@ -238,7 +239,11 @@ impl Header {
             let mut prefix = LOAN.to_vec();
             prefix.put_number(id);
             prefix.put_number(latest_ms);
-            prefix.push(u8::from(is_of_sorted_set) | u8::from(is_renamed) << 1);
+            prefix.push(
+                u8::from(is_of_sorted_set)
+                    | u8::from(is_renamed) << 1
+                    | u8::from(notes_renames) << 2,
+            );
             prefix.put_number(borrowers);
             prefix.put_number(lost_deadline_ms.unwrap_or(0));
             prefix.put_number(lapsed_ms);
@@ -279,6 +284,7 @@ impl Header {
                     latest_ms,
                     is_of_sorted_set: bits & 1 != 0,
                     is_renamed: bits & 2 != 0,
+                    notes_renames: bits & 4 != 0,
                     borrowers,
                     lost_deadline_ms,
                     lapsed_ms,

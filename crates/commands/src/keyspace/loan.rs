@@ -16,7 +16,7 @@ use super::collection::{Kind, Summary};
 use super::timer::Timer;
 use super::{Header, Slot, Value};
 use crate::meter::Meter;
-use crate::{Release, limits};
+use crate::{Release, Reply, limits};
 
 /// A client that cancels a pop says so within a few round trips, even if its reply was written.
 const FRESH_MS: u64 = 2_000;
@@ -29,6 +29,8 @@ pub struct Loan {
     pub latest_ms: u64,
     /// Otherwise the elements are a list's.
     pub is_of_sorted_set: bool,
+    /// Otherwise its latest pop is from before 0.7.0, and nothing says why the key is absent.
+    pub notes_renames: bool,
     /// The key is absent since a RENAME has taken its value away.
     pub is_renamed: bool,
     /// A [bit](bit_of) for each node whose callers have taken elements under it.
@@ -70,10 +72,19 @@ impl Slot<'_> {
     }
 
     /// Called when a RENAME has taken the key's value away.
-    pub fn note_renamed(&mut self, meter: &Meter) {
+    pub fn note_renamed(&mut self) {
         if let Some(loan) = &mut self.header.loan {
-            loan.is_renamed = meter.release.get() >= Release::V0_7;
+            loan.is_renamed = loan.notes_renames;
         }
+    }
+
+    /// Called when a trim would have left nothing of a sorted set, or else of a list. Elements of
+    /// the other kind would have made it fail, so their loan stays.
+    pub fn trim_whole(&mut self, is_of_sorted_set: bool, meter: &Meter) -> Result<(), Reply> {
+        if self.header.loan.is_none_or(|loan| loan.is_of_sorted_set == is_of_sorted_set) {
+            self.delete(meter)?;
+        }
+        Ok(())
     }
 }
 
@@ -84,10 +95,18 @@ pub(crate) fn bit_of(node: u64) -> u64 {
 
 impl Header {
     /// Called when a pop has taken elements for a caller of `node`. Returns the loan's id.
-    pub fn lend(&mut self, pop: u64, is_of_sorted_set: bool, node: u64, now_ms: u64) -> u64 {
+    pub fn lend(
+        &mut self,
+        pop: u64,
+        is_of_sorted_set: bool,
+        node: u64,
+        (now_ms, release): (u64, Release),
+    ) -> u64 {
         let earlier = self.loan.unwrap_or(Loan { id: pop, ..Loan::default() });
         let borrowers = earlier.borrowers | bit_of(node);
-        self.loan = Some(Loan { latest_ms: now_ms, is_of_sorted_set, borrowers, ..earlier });
+        let notes_renames = release >= Release::V0_7;
+        self.loan =
+            Some(Loan { latest_ms: now_ms, is_of_sorted_set, notes_renames, borrowers, ..earlier });
         earlier.id
     }
 

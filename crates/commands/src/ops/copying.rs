@@ -128,7 +128,7 @@ pub fn rename(scope: &mut Scope, spec: &Spec, args: &[&[u8]]) -> Answer {
         replace(scope, from, to)?;
         let meter = scope.meter;
         scope.slot(from)?.empty(meter)?;
-        scope.slot(from)?.note_renamed(meter);
+        scope.slot(from)?.note_renamed();
     }
     if only_new { count(1) } else { Ok(Reply::OK) }
 }

@@ -9,7 +9,7 @@ use crate::keyspace::Slot;
 use crate::keyspace::loan::Knowledge;
 use crate::program::{Call, Program, malformed};
 use crate::table::{Spec, Verb};
-use crate::{Moment, Release, Reply, limits, text};
+use crate::{Moment, Reply, limits, text};
 
 /// For a program that [has a loan](Program::has_loan), [has waited](Program::has_waited) or has a
 /// turn.
@@ -52,7 +52,7 @@ fn try_pop(program: &Program, mut pop: Pop, scope: &mut Scope) -> Answer {
     let token = xxh3_64(scope.slots.last().expect("it has a token").key.as_bytes());
     let Moment { now_ms, seed: node } = program.moment;
     let slot = scope.slot(key)?;
-    let loan = slot.header.lend(token, pop.is_of_sorted_sets(), node, now_ms);
+    let loan = slot.header.lend(token, pop.is_of_sorted_sets(), node, (now_ms, program.release));
     if !slot.exists() {
         slot.header.note_lost_deadline(expire_at_ms);
     }
@@ -116,9 +116,10 @@ impl Scope<'_, '_> {
                 Verb::LTrim | Verb::ZRemRangeByRank | Verb::ZRemRangeByScore | Verb::ZRemRangeByLex
             );
         // Earlier releases do not note why a key is absent.
-        let is_old = self.meter.release.get() < Release::V0_7;
+        let is_old = self.meter.release.get() < crate::Release::V0_7;
         let may_come_back = |slot: &Slot| {
-            !slot.exists() && (is_old || slot.header.loan.is_some_and(|it| it.is_renamed))
+            !slot.exists()
+                && slot.header.loan.is_none_or(|it| is_old || it.is_renamed || !it.notes_renames)
         };
         for name in names {
             let is_away = self.find(name).is_some_and(|index| may_come_back(&self.slots[index]));

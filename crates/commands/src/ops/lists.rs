@@ -81,7 +81,7 @@ pub fn trim(mut call: Call) -> Answer {
     // A range that is empty at any length would have kept no lent element either.
     let (first, last) = (text::integer(call.args[0])?, text::integer(call.args[1])?);
     if first > last && (first < 0) == (last < 0) {
-        call.slot.delete(call.meter)?;
+        call.slot.trim_whole(false, call.meter)?;
     }
     Ok(Reply::OK)
 }

@@ -29,6 +29,8 @@ pub struct Shard {
     pub streams: streams::Copies,
     /// Otherwise a lock that is too large fails the test, though a gateway would try with less.
     pub may_narrow: bool,
+    /// Otherwise its pops are those of an earlier release.
+    pub lends_as_0_7: bool,
     /// Commands are sent as under version 0.4, and jobs take steps of this size.
     pub job_step: Option<usize>,
     /// How many jobs have run.
@@ -189,6 +191,9 @@ impl Shard {
         let pop = BlockingPop::new(ops(&[line]).remove(0)).unwrap();
         let mut attempt = pop.attempt(&Once::with_life(token.into(), 1000), self.moment()).unwrap();
         pop.lend(&mut attempt, 1);
+        if self.lends_as_0_7 {
+            attempt = attempt.under(onetrip_commands::Release::V0_7);
+        }
         let reply = self.submit(&blocking::in_turn(&attempt));
         pop.undo(&attempt, &reply.encode(), 1000)
     }

@@ -153,7 +153,7 @@ pub fn remove(scope: &mut Scope, verb: Verb, args: &[&[u8]]) -> Answer {
     })?;
     // It would have removed any lent member too.
     if bounds.has_everything() && !scope.slots[index].exists() {
-        scope.slots[index].delete(meter)?;
+        scope.slots[index].trim_whole(true, meter)?;
     }
     count(before.saturating_sub(scope.slots[index].header.value.members()))
 }
