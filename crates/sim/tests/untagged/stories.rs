@@ -75,9 +75,13 @@ fn with_slow_locks() -> Setup {
 
 #[test]
 fn sessions_are_renewed_and_read_while_others_end() {
+    [setup, with_slow_locks].into_iter().for_each(renew_and_read_sessions);
+}
+
+fn renew_and_read_sessions(setup: fn() -> Setup) {
     let lines = ["EXPIRE session# 600", "HLEN session#"];
     for (line, stride) in lines.into_iter().flat_map(|it| [(it, 1), (it, 919)]) {
-        in_cluster(with_slow_locks(), |cluster| {
+        in_cluster(setup(), |cluster| {
             let lives_ms = open_sessions(cluster, stride);
             let (replies, round_trips) = cluster.chain(&for_each(1000, &[line]));
             assert!(round_trips <= 6, "{line}: {round_trips}");
@@ -95,7 +99,11 @@ fn sessions_are_renewed_and_read_while_others_end() {
 
 #[test]
 fn a_hash_that_ends_under_its_lock_leaves_no_field_to_the_next() {
-    in_cluster(with_slow_locks(), |cluster| {
+    [setup(), with_slow_locks()].into_iter().for_each(write_to_ending_hashes);
+}
+
+fn write_to_ending_hashes(setup: Setup) {
+    in_cluster(setup, |cluster| {
         open_sessions(cluster, 919);
         let (replies, _) =
             cluster.chain(&for_each(1000, &["HSET session# level 1", "PERSIST session#"]));

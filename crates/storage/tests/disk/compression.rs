@@ -31,6 +31,8 @@ fn percent_stored(disk: &Disk, count: u32, length: usize, value: Values) -> u64 
     for number in (0..count).step_by(97) {
         assert_eq!(view.get(&number.to_be_bytes()).unwrap(), value(number, length));
     }
+    // Or its deletion would be taken off the next set's size.
+    _ = staged.keep();
     (disk.stats().store_bytes - before) * 100 / (u64::from(count) * length as u64)
 }
 

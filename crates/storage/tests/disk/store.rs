@@ -256,6 +256,16 @@ fn the_space_of_discarded_cells_comes_back_though_a_restart_follows_their_compac
 
 #[test]
 fn space_that_had_not_come_back_does_so_after_a_restart() {
+    space_comes_back_after_a_restart(|disk| _ = found(disk, 0));
+}
+
+/// With no replica made after them, the log knows nothing of their ids.
+#[test]
+fn so_does_that_of_sets_beyond_every_replica() {
+    space_comes_back_after_a_restart(|_| {});
+}
+
+fn space_comes_back_after_a_restart(before_the_stop: impl FnOnce(&Arc<Disk>)) {
     let dir = tempfile::tempdir().unwrap();
     let open_with = |memory_bytes| {
         let settings = DiskSettings { memory_bytes, ..settings() };
@@ -265,8 +275,8 @@ fn space_that_had_not_come_back_does_so_after_a_restart() {
     let disk = open_with(1 << 30);
     let ids = stage_four(&disk).map(|set| set.id());
     let full = disk.stats().store_bytes;
-    // With no replica made after them, the log knows nothing of their ids.
     ids.into_iter().for_each(|cells| wait_until_deleted(&disk, dir.path(), cells));
+    before_the_stop(&disk);
     drop(disk);
     // RocksDB may have rewritten the table without its sequence numbers, which saves 0.4%.
     let left: u64 = ["sst", "blob"].iter().flat_map(|kind| file_sizes(dir.path(), kind)).sum();
