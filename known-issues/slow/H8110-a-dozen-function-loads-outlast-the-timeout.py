@@ -3,7 +3,9 @@
 import lab
 from _cluster import Cluster
 
-SOURCES = [f"#!lua name=lib{n}\nredis.register_function('f{n}', function() end)" for n in range(3 if lab.CONTROL else 20)]
+SOURCES = [
+    f"#!lua name=lib{n}\nredis.register_function('f{n}', function() end)" for n in range(3 if lab.CONTROL else 20)
+]
 
 with Cluster("loads", shards=2) as cluster:
     cluster.must(0, "MSET", "warm", 1, "up", 1)

@@ -205,7 +205,7 @@ impl Session {
         let mut current = current.expect("its row has begun");
         // Once one is out, no repeat could publish the rest, so they go even if they are late.
         if let Ok(HeldTurn { turn: Some(turn), published_through: None }) = &current
-            && let Err(refusal) = turn.check_deadline()
+            && let Err(refusal) = turn.check_deadline().and_then(|()| self.check_may_get_data())
         {
             current = Err(refusal);
         }
@@ -234,8 +234,12 @@ impl Session {
 
     /// A late message could follow one that its sender has published elsewhere since.
     pub(super) fn publish_in_time(&mut self, publication: Publication, sent: Sent) -> Reply {
-        let in_time = self.shared.client.check_deadline(sent);
-        in_time.map_or_else(Reply::from, |()| self.publish(publication))
+        let in_time = self.shared.client.check_deadline(sent).map_err(Reply::from);
+        // Its password may have been revoked while it waited.
+        match in_time.and_then(|()| self.check_may_get_data()) {
+            Ok(()) => self.publish(publication),
+            Err(refusal) => refusal,
+        }
     }
 
     fn queue_message(&mut self, message: Purpose) -> Handled {

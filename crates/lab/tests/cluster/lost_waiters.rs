@@ -384,3 +384,17 @@ fn a_key_gets_no_other_type_while_a_node_that_has_taken_from_it_is_paused() {
     cluster.apply(Fault::Resume { nodes: vec![FAR.into()] });
     cluster.insist(LEADER, &["SADD", "q", "member"]);
 }
+
+#[test]
+fn a_waiter_whose_node_reaches_only_the_leader_holds_up_no_other() {
+    let cluster = TestCluster::with(|it| it.set("leader_regions", "us-east").set("once_ttl_s", 4));
+    wait_until_us_east_leads(&cluster);
+    let _older = block(&cluster, FAR, "q", "ONCE t BLPOP q 0");
+    let mut younger = block(&cluster, WEST, "q", "BLPOP q 0");
+    ["us-west", "asia", "sa"].iter().for_each(|to| cluster.apply(Fault::cut_link("eu", to)));
+    // Its node must then read its token before it accepts an offer, and cannot.
+    sleep(Duration::from_secs(6));
+    push(&cluster, "q", "a");
+    push(&cluster, "q", "b");
+    assert!(answer(&mut younger).starts_with(r#"["q", "#));
+}

@@ -414,19 +414,24 @@ fn writes_that_were_held_back_do_not_start_once_their_password_is_revoked() {
     succeeds(admin(&cluster, "us-east-1", "user add game --access read-write", "leaked"));
     let mut client = log_in(&cluster, "eu-1", "leaked").unwrap();
     cluster.insist("eu-1", &["SET", "{a}", "0"]);
+    let mut subscriber = cluster.client("eu-1");
+    subscriber.call(&["SUBSCRIBE", "news"]).unwrap();
 
     cluster.apply(Fault::cut(["eu"], false));
     for key in ["{a}", "b", "c"] {
         client.send(&["SET", key, "1"]);
     }
+    client.send(&["PUBLISH", "news", "held"]);
     client.flush().unwrap();
     succeeds(admin(&cluster, "us-east-1", "user remove game", ""));
     cluster.apply(Fault::Heal);
     while client.receive().is_ok() {}
     // A connection counts until all its commands have ended.
     let mut watcher = cluster.client("eu-1");
-    eventually("no other connection is left", || {
-        (info_number(&mut watcher, "clients", "connected_clients") == 1).then_some(())
+    eventually("only the subscriber is left", || {
+        (info_number(&mut watcher, "clients", "connected_clients") == 2).then_some(())
     });
     assert_eq!(cluster.insist("eu-1", &["EXISTS", "b", "c"]), Value::Int(0));
+    cluster.insist("eu-1", &["PUBLISH", "news", "later"]);
+    assert!(subscriber.receive().unwrap().to_string().contains("later"));
 }

@@ -5,9 +5,10 @@ use std::time::Duration;
 use onetrip_commands::{Reply, blocking};
 use onetrip_driver::Uptime;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use super::waiters::{Call, Interruption};
+use super::caller::Caller;
+use super::waiters::{Call, Interruption, RETRY_AFTER};
 use crate::sighting::read;
 
 /// How often a waiter that is in doubt reads its token, at the least.
@@ -23,6 +24,13 @@ pub(super) enum News {
     Missed,
     /// The place is lost, and is being taken again.
     Lost,
+}
+
+async fn until_consent_is_withheld(caller: &Caller) {
+    sleep(RETRY_AFTER).await;
+    while caller.may_take().await {
+        sleep(RETRY_AFTER).await;
+    }
 }
 
 impl Call {
@@ -44,15 +52,20 @@ impl Call {
                 due.map_or(Duration::MAX, |(after, last)| after.saturating_sub(last.elapsed()))
             });
             let mut heard = timeout(gate_in.min(token_in), news.recv()).await.ok().flatten();
-            if heard.is_none() && gate_in >= token_in {
+            if heard.is_none() {
+                let look = async {
+                    match gate_in < token_in {
+                        true => self.look_at_gate().await,
+                        false => self.look_at_token().await.map(|()| is_lost = false),
+                    }
+                };
                 // The read may be stuck behind a write that waits for us to accept an offer.
                 tokio::select! {
-                    looked = self.look_at_token() => is_lost = looked.map(|()| false)?,
+                    looked = look => looked?,
                     Some(news) = news.recv() => heard = Some(news),
                 }
             }
             match heard {
-                None if gate_in < token_in => self.look_at_gate().await?,
                 None => {}
                 Some(News::Lost) => {
                     self.unlisted.has_failed_try |= has_accepted;
@@ -63,16 +76,15 @@ impl Call {
                     (has_accepted, self.unlisted.has_failed_try) = (false, false);
                 }
                 Some(News::Offer(joined, acceptance)) => {
-                    // A restore keeps the gates shut for a timeout, and ends the waits in line.
-                    if joined >= self.seen.at + longest / 2 {
-                        self.look_at_gate().await?;
-                    }
-                    // The try's stamp must lie within the life of any use of the token.
-                    if !self.is_in_doubt() || self.unused_at.elapsed() >= 2 * look_every {
-                        self.look_at_token().await?;
-                    }
+                    // Younger waiters wait for the answer, and a node that has no majority may
+                    // never finish a read. Its caller then withholds its consent.
+                    let caller = self.caller.clone();
+                    let is_ready = tokio::select! {
+                        looked = self.look_before_try(joined) => looked.map(|()| true)?,
+                        () = until_consent_is_withheld(&caller) => false,
+                    };
                     // The offer waits for us, but must not for a connection that is stuck.
-                    if timeout(longest / 2, self.caller.may_take()).await == Ok(true) {
+                    if is_ready && timeout(longest / 2, caller.may_take()).await == Ok(true) {
                         self.open_tries += 1;
                         self.note_debt();
                         has_accepted = true;
@@ -81,6 +93,18 @@ impl Call {
                 }
             }
         }
+    }
+
+    async fn look_before_try(&mut self, joined: Uptime) -> Result<(), Interruption> {
+        // A restore keeps the gates shut for a timeout, and ends the waits in line.
+        if joined >= self.seen.at + self.client().request_timeout() / 2 {
+            self.look_at_gate().await?;
+        }
+        // The try's stamp must lie within the life of any use of the token.
+        if !self.is_in_doubt() || self.unused_at.elapsed() >= 2 * self.look_every() {
+            self.look_at_token().await?;
+        }
+        Ok(())
     }
 
     fn look_every(&self) -> Duration {
