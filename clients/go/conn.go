@@ -194,8 +194,15 @@ func (c *conn) SetDeadline(at time.Time) error {
 
 // Close waits until a call that is under way has sent its QUIT, since the program may exit next.
 func (c *conn) Close() error {
-	c.end()
-	c.turn.Lock()
+	if c.turn.TryLock() {
+		if c.isConnected() && c.socket.hasAskedClock {
+			c.sender.stay()
+		}
+		c.end()
+	} else {
+		c.end()
+		c.turn.Lock()
+	}
 	defer c.turn.Unlock()
 	if c.sender != (sender{}) {
 		c.spareSenders.put(c.sender)

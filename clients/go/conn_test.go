@@ -36,12 +36,12 @@ func TestALaterSocketIsNotStaleAfterReadWrite(t *testing.T) {
 	}
 	call("READONLY", 1000)
 	c.hangUp()
-	if names := call("GET", "gold"); !slices.Equal(names, []string{"READONLY", "SENT", "BATCH", "GET"}) {
+	if names := call("GET", "gold"); !slices.Equal(names, []string{"READONLY", "CLIENT", "SENT", "BATCH", "GET"}) {
 		t.Fatal(names)
 	}
 	call("READWRITE")
 	c.hangUp()
-	if names := call("GET", "gold"); !slices.Equal(names, []string{"SENT", "BATCH", "GET"}) {
+	if names := call("GET", "gold"); !slices.Equal(names, []string{"CLIENT", "SENT", "BATCH", "GET"}) {
 		t.Fatal(names)
 	}
 }

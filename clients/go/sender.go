@@ -2,8 +2,8 @@ package onetrip
 
 import "math/rand/v2"
 
-// A sender marks a connection's messages. Its epoch rises with each socket, so that a message which
-// an earlier one's node still holds is dropped.
+// A sender marks a connection's messages. Its epoch rises as a socket is lost or given up, so that
+// a message which that one's node still holds is dropped.
 type sender struct {
 	id, nextEpoch int64
 }
@@ -15,6 +15,11 @@ func (s *sender) move() frame {
 	}
 	s.nextEpoch++
 	return command("CLIENT", "FROM", s.id, s.nextEpoch-1)
+}
+
+// stay keeps the epoch for the next socket, since the last messages of a sound one may be on their way.
+func (s *sender) stay() {
+	s.nextEpoch = max(s.nextEpoch-1, 0)
 }
 
 // spareSenders are those of a client's closed connections. The pool replaces a connection whose

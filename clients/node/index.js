@@ -37,8 +37,11 @@ class Redis extends PlainRedis {
   /** @type {Clock | undefined} That of this stream. */
   #clock;
   #window = new Window();
-  /** The epoch rises with each stream, so that a message which an earlier one's node still holds is dropped. */
-  #sender = { id: randomInt(2 ** 48 - 1), epoch: 0 };
+  /**
+   * The epoch rises as a stream is lost or given up, so that a message which its node still holds is dropped.
+   * It stays when the application closes one with all answered, whose last messages may be on their way.
+   */
+  #sender = { id: randomInt(2 ** 48 - 1), epoch: 0, nextEpoch: 0 };
   /** @type {string[][]} The arguments of the application's own CLIENT ORDER, if any. */
   #ownOrder = [];
 
@@ -104,6 +107,7 @@ class Redis extends PlainRedis {
       const popping = [...this.#batches].find((batch) => isPop(batch.calls[0].name));
       if (popping) this.#write(new Command("QUIT", [popping.token])).catch(() => {});
     }
+    if (this.#isWritable() && [...this.#batches].every((batch) => batch.unanswered.size === 0)) this.#keepEpoch();
     if (!reconnect) this.#batches.forEach((batch) => (batch.isHopeless = true));
     super.disconnect(reconnect);
   }
@@ -137,7 +141,8 @@ class Redis extends PlainRedis {
     const { stream } = this;
     const ask = (/** @type {Command} */ question) =>
       this.#write(Object.assign(new Command("client"), { toWritable: () => question.toWritable(stream) }));
-    const settings = [["from", this.#sender.id, this.#sender.epoch++], ...this.#ownOrder, ["order"]];
+    this.#sender.epoch = this.#sender.nextEpoch++;
+    const settings = [["from", this.#sender.id, this.#sender.epoch], ...this.#ownOrder, ["order"]];
     const questions = [new Command("sent"), ...settings.map((words) => new Command("client", words))];
     // An earlier release refuses them.
     const answers = await Promise.allSettled(questions.map(ask));
@@ -149,6 +154,10 @@ class Redis extends PlainRedis {
     this.#lanes.ordersByTag = order.status === "fulfilled" && String(order.value) === "tag";
     this.#greetedStream = stream;
     if (this.#isWritable()) this.#batches.forEach((batch) => batch.wake());
+  }
+
+  #keepEpoch() {
+    this.#sender.nextEpoch = this.#sender.epoch;
   }
 
   #flushSoon() {
@@ -222,7 +231,7 @@ class Redis extends PlainRedis {
   /** @param {Batch} batch */
   async #quit(batch) {
     const [call] = batch.calls;
-    if (this.#isWritable()) await this.#write(new Command("quit")).catch(() => {});
+    if (this.#isWritable()) await this.#write(new Command("quit")).then(() => this.#keepEpoch(), () => {});
     else if (this.status === "end") return;
     else this.disconnect();
     this.#settle(batch, call, { status: "fulfilled", value: Buffer.from("OK") });

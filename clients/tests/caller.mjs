@@ -97,6 +97,15 @@ const own = {
     Date.now = () => (date += 3_600_000);
     return store.incr(key);
   },
+  async close_between_messages(name) {
+    await store.publish(name, "earlier");
+    for (const close of ["disconnect", "quit"]) {
+      await Promise.all([event(store, "end"), store[close]()]);
+      await store.connect();
+      await store.ping();
+    }
+    return store.publish(name, "later");
+  },
   async last_write(key) {
     const written = store.incr(key);
     return Promise.all([written, store.quit()]);

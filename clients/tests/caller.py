@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import inspect
 import itertools
+import os
 import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -145,6 +146,32 @@ class Verbs(redis.CredentialProvider):
         await asyncio.to_thread(onetrip.from_url(URL).brpop, key + "sent")
         await done(self.store.connection_pool.disconnect())
         return await call
+
+    async def close_between_messages(self, name):
+        await done(self.store.publish(name, "earlier"))
+        await done(self.store.connection_pool.disconnect())
+        return await done(self.store.publish(name, "later"))
+
+    def fork(self, name):
+        """As a server does that tries its client out before it starts its workers."""
+        store = PACKAGE.from_url(URL)
+
+        async def use(*commands):
+            replies = [await store.execute_command(*words) for words in commands]
+            await store.aclose()
+            return replies[-1]
+
+        def serve():
+            asyncio.run(use(["PING"]))
+            if not (child := os.fork()):
+                try:
+                    asyncio.run(use(["INCR", name], ["PUBLISH", name, "child"]))
+                finally:
+                    os._exit(0)
+            os.waitpid(child, 0)
+            return asyncio.run(use(["PUBLISH", name, "parent"]))
+
+        return asyncio.to_thread(serve)
 
     async def crowd(self, key):
         """Makes more calls at once than the pool has connections."""

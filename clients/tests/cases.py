@@ -281,6 +281,41 @@ def message_that_an_earlier_connection_still_holds_never_follows_a_later_one(do,
         is_released.set()
 
 
+@case("python asyncio node go")
+def message_on_its_way_outlives_a_connection_that_the_application_closes(do, stage):
+    def keep_open(link, request):
+        links.append(link)
+        forward(link, request)
+        is_released.wait()
+
+    links, is_released = [], threading.Event()
+    with stage.listening("@") as heard:
+        stage.relay.at("EARLIER", keep_open)
+        assert (do("own", "close_between_messages @"), heard(), heard()) == ("1", "earlier", "later")
+        late = b"BATCH t 1\r\nPUBLISH @ late\r\nBATCH u 1 FROM 1 0\r\nPUBLISH @ last\r\n"
+        forward(links[0], late.replace(b"@", stage.prefix.encode()))
+        assert heard() == "late"
+        is_released.set()
+
+
+@case("asyncio")
+def forked_worker_that_reconnects_silences_no_other(do, stage):
+    with stage.listening("@") as heard:
+        stage.relay.at("INCR", cut_before)
+        assert do("own", "fork @") == "1"
+        stage.ask("PUBLISH @ last")
+        assert [heard(), heard()] == ["child", "parent"]
+
+
+@case("node", has_own_user=True, order="tag")
+def change_of_order_ends_no_connection_that_only_has_messages(do, stage):
+    assert do("subscribe", "@") == "OK"
+    links = len(stage.relay.links)
+    stage.administer("set", stage.user, "--order", "connection")
+    assert do("call", "PUBLISH @ news") == "1"
+    assert (do("hear"), len(stage.relay.links)) == ("news", links)
+
+
 # Lost connections.
 
 

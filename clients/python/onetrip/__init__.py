@@ -147,6 +147,7 @@ class _Repeating(Repeating):
 
     def _hang_up(self) -> None:
         self._last_words = b""
+        self._conversation.epoch += 1
         super().disconnect()
 
 

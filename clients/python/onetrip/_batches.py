@@ -1,5 +1,6 @@
 """What to send and when to give up, without any IO. docs/clients.md describes BATCH."""
 
+import os
 import random
 import secrets
 import time
@@ -53,14 +54,18 @@ class Conversation:
         self.open_block: list[Command] = []
         # That of the connection. A node of 0.5.0 has none.
         self.clock: Clock | None = None
-        # The epoch rises with each socket, so that a message which an earlier one's node still holds is dropped.
-        self.sender_id, self.epoch = secrets.randbits(63), -1
+        # The epoch rises as a socket is lost or given up, so that a message which its node still holds is dropped.
+        # It stays when the application closes one, whose last messages may be on their way.
+        self.sender_id = self.epoch = 0
+        # The process that drew the id. If a fork shared it, the highest epoch would silence the others.
+        self.sender_pid: int | None = None
         # The application's own CLIENT ORDER.
         self.order: list[bytes] = []
 
     def greeting(self) -> list[bytes]:
         """The first commands of a new socket. An earlier release refuses them."""
-        self.epoch += 1
+        if self.sender_pid != os.getpid():
+            self.sender_id, self.epoch, self.sender_pid = secrets.randbits(63), 0, os.getpid()
         return [pack("CLIENT", "FROM", self.sender_id, self.epoch), *self.order, pack("SENT")]
 
     def note_connected(self, replies: list[Any]) -> None:

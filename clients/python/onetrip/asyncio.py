@@ -150,6 +150,7 @@ class _Repeating(Repeating):
 
     async def _hang_up(self) -> None:
         self._last_words = b""
+        self._conversation.epoch += 1
         if self._has_socket:
             # A plain close would wait for a silent node to take what is unsent.
             self._writer.transport.abort()

@@ -193,6 +193,7 @@ struct Write {
     id: u64,
     fingerprint: u64,
     at: Instant,
+    was_refused: bool,
 }
 
 impl Recent {
@@ -205,7 +206,16 @@ impl Recent {
             self.writes.pop_front_if(|it| it.at + PIPELINE_SPAN < oldest_owed)
         });
         surplus.into_iter().chain(old).for_each(|write| self.forgotten.push(write.fingerprint));
-        self.writes.push_back(Write { id, fingerprint, at: now });
+        self.writes.push_back(Write { id, fingerprint, at: now, was_refused: false });
+    }
+
+    /// The write that was pushed last has been refused as a repeat.
+    pub fn note_refusal(&mut self) {
+        self.writes.back_mut().into_iter().for_each(|write| write.was_refused = true);
+    }
+
+    pub fn forget_refusals(&mut self) {
+        self.writes.retain(|write| !write.was_refused);
     }
 
     /// Call as a connection that is owed nothing begins another call.

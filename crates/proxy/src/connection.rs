@@ -496,6 +496,10 @@ impl Connection {
             }
         };
         if may_resend || self.fate.is_some() {
+            // Some libraries end every call with a reset, and would be refused for ever.
+            if !has_waited && !matches!(end, End::Dropped) {
+                recent.forget_refusals();
+            }
             recent.retain(|id| in_doubt_until.is_some() || replies.is_answered(id));
             let (fate, may_be_half_closed) = self.fate.get_or_insert_default();
             self.proxy.abandoned.add(std::mem::take(recent), fate, now);

@@ -2,6 +2,7 @@
 //!
 //! A block must be sent as a whole, so the proxy itself answers MULTI and the commands in it.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -41,6 +42,8 @@ pub struct Session {
     /// When a write was last refused as a library's repeat.
     refused_at: Option<Instant>,
     block: Option<Block>,
+    /// A hash of the latest block's keys, if it is watched or may repeat one that was.
+    outline: DefaultHasher,
     watch: Option<Watch>,
     /// The latest watched block, until it has succeeded or another watch is begun or ended.
     watched: Option<Watched>,
@@ -73,8 +76,16 @@ enum Watch {
 /// A client may send a block again after its TRYAGAIN or UNKNOWN, and counts on its watch then too.
 struct Watched {
     id: u64,
-    tags: Vec<u64>,
+    outline: u64,
     has_failed: bool,
+}
+
+/// Hashes all words of a command whose keys only a node can tell, such as FCALL.
+fn hash_keys(words: &[Bytes], hasher: &mut DefaultHasher) {
+    match Op::parse(words.to_vec()) {
+        Ok(op) => Vec::from_iter(op.keys()).hash(hasher),
+        Err(_) => words.hash(hasher),
+    }
 }
 
 fn too_large() -> Bytes {
@@ -99,6 +110,7 @@ impl Session {
             refused_at: None,
             may_hold_writes: true,
             block: None,
+            outline: DefaultHasher::new(),
             watch: None,
             watched: None,
             must_drain: false,
@@ -256,6 +268,7 @@ impl Session {
             return self.replies.answer(error("ERR MULTI calls can not be nested"));
         }
         self.block = Some(Block::Open(Request::block().into()));
+        self.outline = DefaultHasher::new();
         self.replies.answer(OK);
     }
 
@@ -274,6 +287,9 @@ impl Session {
             block.queue(&view.table, words);
             if block.bytes().len() > BLOCK_BYTES {
                 return self.refuse(too_large());
+            }
+            if self.watch.is_some() || self.watched.is_some() {
+                hash_keys(words, &mut self.outline);
             }
         }
         self.replies.answer("+QUEUED\r\n");
@@ -298,7 +314,7 @@ impl Session {
             }
             Some(Block::Open(mut block)) => {
                 block.end_block(words);
-                let is_same = |it: &Watched| it.tags.iter().any(|tag| block.tags().contains(tag));
+                let is_same = |it: &Watched| it.outline == self.outline.finish();
                 if self.watched.take_if(|it| it.has_failed).is_some_and(|it| is_same(&it)) {
                     let aborted = if self.repeater.is_resp3() { "_\r\n" } else { "*-1\r\n" };
                     return self.replies.answer(aborted);
@@ -338,7 +354,7 @@ impl Session {
             let has_failed = matches!(finding, Some((_, Finding::Repeat(_))));
             self.watched = Some(Watched {
                 id: self.replies.next_id(),
-                tags: request.tags().into(),
+                outline: self.outline.finish(),
                 has_failed,
             });
         }
@@ -352,6 +368,7 @@ impl Session {
                 // Its library may give up again before it has read this.
                 let (first_owed, id) = (self.replies.first_owed(), self.replies.next_id());
                 self.recent.push(id, fingerprint, first_owed, now);
+                self.recent.note_refusal();
                 self.watch = self.watch.take().or(request.ends_watch.then_some(Watch::Whole));
                 return match request.ends_watch {
                     true => self.end_unsent(error(REFUSAL), view, now),

@@ -145,6 +145,13 @@ func own(ctx context.Context, name, key string) string {
 	case "tracking":
 		fresh := onetrip.NewClient(&redis.Options{Addr: store.Options().Addr, CredentialsProviderContext: login})
 		return text(fresh.Do(ctx, "CLIENT", "TRACKING", "ON").Result())
+	case "close_between_messages":
+		brief := onetrip.NewClient(&redis.Options{
+			Addr: store.Options().Addr, CredentialsProviderContext: login, ConnMaxLifetime: time.Millisecond,
+		})
+		brief.Publish(ctx, key, "earlier")
+		time.Sleep(100 * time.Millisecond)
+		return text(brief.Publish(ctx, key, "later").Result())
 	case "copy":
 		return text(onetrip.NewClient(&redis.Options{
 			Addr: store.Options().Addr, Dialer: store.Options().Dialer, CredentialsProviderContext: login,

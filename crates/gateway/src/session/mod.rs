@@ -174,7 +174,7 @@ impl Session {
             // alive uncounted.
             words.iter_mut().for_each(|word| *word = Bytes::copy_from_slice(word));
         }
-        self.check_told_order()?;
+        self.check_told_order(&words[0])?;
         let verb = Verb::named(&words[0]);
         // Replaced code must not see what follows its change. Changes in a row wait together.
         if let Some((changed_at, life)) =

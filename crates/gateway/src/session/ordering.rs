@@ -16,6 +16,20 @@ use crate::order::{Planned, Run, Traits};
 use crate::replies::invites_repeat;
 use crate::users::Order;
 
+/// The commands of publishers and subscribers, who would lose messages with their connections.
+const ALIKE_IN_BOTH_ORDERS: [&str; 10] = [
+    "batch",
+    "ping",
+    "publish",
+    "spublish",
+    "subscribe",
+    "psubscribe",
+    "ssubscribe",
+    "unsubscribe",
+    "punsubscribe",
+    "sunsubscribe",
+];
+
 /// A command that has its place among the replies, and has yet to be sent.
 pub(super) struct Outgoing {
     pub command: Command,
@@ -122,7 +136,7 @@ impl Session {
     }
 
     /// `CLIENT ORDER`. A client that is told `tag` may let its batches overtake each other, so it
-    /// loses its connection as soon as that is no longer true.
+    /// loses its connection at its first command on data once that is no longer true.
     pub(super) fn tell_order(&mut self) -> Reply {
         let order = self.order();
         self.told_tag_order = (order == Order::Tag).then(|| self.user());
@@ -130,8 +144,9 @@ impl Session {
     }
 
     /// Call before each command.
-    pub(super) fn check_told_order(&mut self) -> Result<(), Reply> {
+    pub(super) fn check_told_order(&mut self, name: &[u8]) -> Result<(), Reply> {
         if self.told_tag_order.is_some_and(|user| user == self.user() && self.order() != Order::Tag)
+            && !ALIKE_IN_BOTH_ORDERS.iter().any(|it| is_option(name, it))
         {
             self.closing = true;
             return Err(

@@ -411,6 +411,38 @@ fn a_watched_block_that_has_failed_does_not_run_unwatched_when_it_is_sent_again(
 }
 
 #[test]
+fn a_watched_block_that_has_failed_aborts_no_block_on_other_keys_of_its_tag() {
+    let cluster = one_node();
+    let proxy = start(&cluster, &["--repeat-for", "2"]).unwrap();
+    let mut wire = Wire::open(&proxy.address);
+    assert_eq!(wire.insist(&["WATCH", "{closed}gold"]), "+OK");
+    close_tag(&cluster, "closed");
+    wire.expect(&[("MULTI", "+OK"), ("INCR {closed}gold", "+QUEUED"), ("EXEC", "-")]);
+    open_tag(&cluster);
+    wire.insist(&["INCR", "{closed}xp"]);
+    wire.expect(&[("MULTI", "+OK"), ("INCR {closed}gems", "+QUEUED"), ("EXEC", "*1")]);
+}
+
+#[test]
+fn a_refusal_does_not_renew_itself_when_slow_calls_end_with_resets() {
+    let cluster = one_node();
+    let proxy = cluster.proxy();
+    let has_run = || {
+        let (mut socket, mut replies) = (TcpStream::connect(&proxy.address).unwrap(), [0; 512]);
+        socket.write_all(b"INCR polls\r\nBLPOP jobs 1\r\n").unwrap();
+        // The replies stay unread, so its close is a reset.
+        while socket.peek(&mut replies).is_ok_and(|len| !replies[..len].ends_with(b"*-1\r\n")) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        drop(socket);
+        std::thread::sleep(Duration::from_millis(200));
+        replies[0] == b':'
+    };
+    assert!(has_run());
+    assert!(has_run() || has_run());
+}
+
+#[test]
 fn a_script_that_is_sent_again_with_its_source_is_refused() {
     let script = "return(redis.call('INCR',KEYS[1]))";
     let (_cluster, proxy, mut impatient) =

@@ -80,8 +80,13 @@ fn no_client_goes_by_an_order_that_has_been_changed() {
 
     user(&cluster, "set default --order connection").unwrap();
     assert!(is_ordered(sharing, "after"));
-    assert!(told.call(&["BATCH", "late", "1"]).unwrap().is_error("TRYAGAIN"));
+    // Messages keep their place in either order, and a new connection would lose some.
+    assert_eq!(say(told, &["BATCH news 2", "PUBLISH news a", "PING"]), ["OK", "0", "PONG"]);
+    say(told, &["SUBSCRIBE news", "UNSUBSCRIBE news"]);
+    assert_eq!(say(told, &["BATCH late 2"]), ["OK"]);
+    assert!(told.call(&["INCR", "gold"]).unwrap().is_error("TRYAGAIN"));
     assert!(told.call(&["INCR", "gold"]).is_err());
+    assert_eq!(say(sharing, &["EXISTS gold"]), ["0"]);
 }
 
 #[test]
