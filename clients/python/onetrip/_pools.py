@@ -106,5 +106,6 @@ class TasksQueueing(_Queueing):
 
 def make_queueing(pool: Any, mixin: type) -> None:
     """It is changed in place, since the application and the library may refer to it."""
-    pool.__class__ = mixed(mixin, type(pool))
+    plain: type = type(pool)
+    pool.__class__ = mixed(mixin, plain)
     pool.reset()
