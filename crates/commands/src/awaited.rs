@@ -17,7 +17,7 @@ use bytes::Bytes;
 
 use crate::blocking::{self, Source, lengths_of};
 use crate::date::Date;
-use crate::inquiries::Inquiries;
+use crate::inquiries::{Doubt, Inquiries};
 use crate::keyspace::line::Hold;
 use crate::keyspace::{Fields, Header, Slot, Value};
 use crate::program::{Call, Program};
@@ -77,6 +77,8 @@ pub struct Try {
 pub enum Overtaken {
     /// An element that may yet be put back, since the command gives its key another type.
     PutBack,
+    /// The same, with no end in sight, so the command must not wait.
+    LatePutBack,
     /// A write or a waiter that needs a key's elements to be gone, since the command adds to them.
     Hold,
     /// The waiters for one of its keys.
@@ -414,8 +416,12 @@ pub(crate) fn overtaken(
     if is_guarded {
         date.go_by();
     }
-    let is_out = is_guarded && !awaited?.inquiries.is_repaid(slot.key, &loan);
-    (is_out || awaited.is_some() && loan.is_fresh(date.now_ms)).then_some(Overtaken::PutBack)
+    let inquiries = &awaited?.inquiries;
+    match is_guarded.then(|| inquiries.doubt(slot.key, &loan)).flatten() {
+        Some(Doubt::Lasting) => Some(Overtaken::LatePutBack),
+        Some(Doubt::Brief) => Some(Overtaken::PutBack),
+        None => loan.is_fresh(date.now_ms).then_some(Overtaken::PutBack),
+    }
 }
 
 /// Has younger pushes wait behind a write of that time. Returns whether that changes the key.

@@ -2,9 +2,13 @@
 //!
 //! A write that gives the key another type would leave such an element nowhere to go. A pop that
 //! is answered tells the shard nothing, so the leader's node asks the borrowers when it meets such
-//! a write, and the write waits for their answers.
+//! a write, and the write waits for their answers. A node that runs a GIVEUP speaks up unasked.
+//!
+//! Such a write holds up its node's later requests on the key, which may include the put-back. So
+//! it is refused once an answer is late.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::sync::{Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 
@@ -27,28 +31,40 @@ impl Inquiry {
     }
 }
 
+/// Why a write must not give a key another type yet. The worse is the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum Doubt {
+    /// It should be over within a few round trips.
+    Brief,
+    Lasting,
+}
+
 #[derive(Default)]
 pub struct Inquiries(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// Each with whether all borrowers have said that they have nothing out.
-    open: HashMap<Inquiry, bool>,
+    /// Each has a doubt until all borrowers have said that they have nothing out.
+    open: HashMap<Inquiry, Option<Doubt>>,
+    /// How many notices of GIVEUPs are in force.
+    returns: HashMap<(Key, Doubt), usize>,
     unasked: Vec<Inquiry>,
     waker: Option<Waker>,
 }
 
 impl Inquiries {
-    /// If that is not known yet, it has the borrowers asked.
-    pub(crate) fn is_repaid(&self, key: &Key, loan: &Loan) -> bool {
+    /// `None` if nothing is out. It has the borrowers asked, unless they have been.
+    pub(crate) fn doubt(&self, key: &Key, loan: &Loan) -> Option<Doubt> {
         let Loan { id, latest_ms, borrowers, .. } = *loan;
-        let State { open, unasked, waker } = &mut *self.lock();
+        let State { open, returns, unasked, waker } = &mut *self.lock();
         let inquiry = Inquiry { key: key.clone(), id, latest_ms, borrowers };
-        *open.entry(inquiry).or_insert_with_key(|inquiry| {
+        let asked = *open.entry(inquiry).or_insert_with_key(|inquiry| {
             unasked.push(inquiry.clone());
             waker.take().into_iter().for_each(Waker::wake);
-            false
-        })
+            Some(Doubt::Brief)
+        });
+        let is_noticed = |doubt: &Doubt| returns.contains_key(&(key.clone(), *doubt));
+        asked.max([Doubt::Lasting, Doubt::Brief].into_iter().find(is_noticed))
     }
 
     /// Takes one that is new, once there is any. It must later be [closed](Inquiries::close).
@@ -59,7 +75,25 @@ impl Inquiries {
     }
 
     pub fn note_repaid(&self, inquiry: &Inquiry) {
-        self.lock().open.insert(inquiry.clone(), true);
+        self.lock().open.insert(inquiry.clone(), None);
+    }
+
+    pub fn note_late(&self, inquiry: &Inquiry) {
+        self.lock().open.insert(inquiry.clone(), Some(Doubt::Lasting));
+    }
+
+    /// Casts doubt on the key until [`Inquiries::end_return`], since a GIVEUP is under way.
+    pub fn begin_return(&self, key: Key, doubt: Doubt) {
+        *self.lock().returns.entry((key, doubt)).or_default() += 1;
+    }
+
+    pub fn end_return(&self, key: Key, doubt: Doubt) {
+        if let Entry::Occupied(mut count) = self.lock().returns.entry((key, doubt)) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
     }
 
     /// A write that meets the loan after this has its borrowers asked again.

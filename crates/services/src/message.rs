@@ -83,6 +83,9 @@ pub enum Message {
     /// Asks for a `Clear` once the receiver has handed over or put back all that its pops have so
     /// far taken from this key. It may get an `Elsewhere`.
     Settle(u64, Key),
+    /// The sender runs a GIVEUP that may put an element back into this key, and says so again while
+    /// that lasts. The flag says that it has lasted for long.
+    Returning(Key, bool),
 }
 
 #[derive(Serialize, Deserialize)]

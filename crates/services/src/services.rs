@@ -185,6 +185,7 @@ impl Services {
             Message::Settle(number, key) => {
                 tokio::spawn(self.waiters.debts.clone().answer(line.clone(), number, key));
             }
+            Message::Returning(key, is_late) => self.waiters.handle_returning(key, is_late),
             Message::Take(number, attempt) => self.ushers.handle_take(line, number, attempt),
             Message::Withdraw(number) => {
                 self.ushers.handle_withdraw(line, number);

@@ -398,3 +398,47 @@ fn a_waiter_whose_node_reaches_only_the_leader_holds_up_no_other() {
     push(&cluster, "q", "b");
     assert!(answer(&mut younger).starts_with(r#"["q", "#));
 }
+
+#[test]
+fn a_giveup_saves_its_element_from_a_write_that_is_held_at_the_same_node() {
+    let (cluster, mut round) = (start(), 0);
+    // The second node has not popped, so no inquiry goes to it.
+    for node in [FAR, WEST] {
+        // It must come within 2 s of the pop, which a crowded machine may not allow each time.
+        eventually("a GIVEUP has saved its element", || {
+            round += 1;
+            let key = &format!("q{round}");
+            push(&cluster, key, key);
+            let (header, pop) = (format!("BATCH t{round} 1"), format!("BLPOP {key} 0"));
+            let popped = say(&mut cluster.client(FAR), &[&header, &pop]).remove(1);
+            let mut rival = cluster.client(node);
+            send(&mut rival, &[&format!("SET {key} closed NX")]);
+            sleep(Duration::from_millis(200));
+            cluster.insist(node, &["GIVEUP", &format!("t{round}"), "BLPOP", key, "0"]);
+            rival.receive().unwrap();
+            (popped.contains(key) && jobs(&cluster, key) == format!("[{key:?}]")).then_some(())
+        });
+    }
+}
+
+#[test]
+fn a_write_that_waits_for_a_dead_borrower_does_not_shut_its_key_until_its_deadline() {
+    let cluster = TestCluster::with(|options| UpOptions {
+        topology: Some("three-regions".into()),
+        ..options.set("leader_regions", "us-east").set("request_timeout_ms", 300_000)
+    });
+    wait_until_us_east_leads(&cluster);
+    push(&cluster, "q", "a");
+    eventually("the far node has taken the element", || {
+        say(&mut cluster.client(FAR), &["BATCH t 1", "BLPOP q 0"])[1]
+            .contains("\"a\"")
+            .then_some(())
+    });
+    cluster.apply(Fault::Kill { nodes: vec![FAR.into()] });
+    let mut rival = cluster.client(WEST);
+    rival.set_timeout(Duration::from_secs(90)).unwrap();
+    let refusal = rival.call(&["SET", "q", "closed", "NX"]).unwrap();
+    assert!(is_unsettled(&refusal), "{refusal}");
+    cluster.insist(WEST, &["DEL", "q"]);
+    cluster.insist(WEST, &["SET", "q", "closed", "NX"]);
+}

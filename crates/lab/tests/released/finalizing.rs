@@ -130,6 +130,26 @@ fn a_pop_waits_before_the_finalizing_and_across_it() {
 }
 
 #[test]
+fn a_pop_from_before_the_finalizing_lets_its_key_get_another_type() {
+    let (dir, expected) = unpack("0.2.0/stopped");
+    let nodes = Nodes::start(dir, &expected.members);
+    nodes.wait_until_whole();
+    let mut workers = [0, 0].map(|node| nodes.session(node));
+    for worker in &mut workers {
+        worker.0.send(&["BLPOP", "{new}q", "0"]);
+        worker.0.flush().unwrap();
+    }
+    assert_eq!(nodes.session(0).call(&["BLPOP", "{new}other", "1"]), json!(null));
+    assert_says(&nodes, &["upgrade", "--finalize"], true, "active version: 0.7");
+    assert_eq!(nodes.session(0).call(&["BLPOP", "{new}other", "2"]), json!(null));
+    let mut producer = nodes.session(1);
+    producer.call(&["ONCE", "push", "RPUSH", "{new}q", "job"]);
+    // This waits until a worker has the job. The other one goes on waiting.
+    producer.call(&["LPOP", "{new}q"]);
+    assert_eq!(producer.call(&["ONCE", "close", "HSET", "{new}q", "state", "closed"]), 1);
+}
+
+#[test]
 fn new_commands_wait_for_the_finalizing() {
     let (dir, expected) = unpack("0.2.0/stopped");
     let nodes = Nodes::start(dir, &expected.members);

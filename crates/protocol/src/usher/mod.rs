@@ -83,6 +83,9 @@ struct Guest {
     state: State,
     /// Since when the line has been seen to lack it.
     unlisted_us: Option<u64>,
+    /// Its last try ran behind an overflow, which also counts younger waiters. So it may miss what
+    /// it is owed, and those must not run before it has had another.
+    may_miss: bool,
 }
 
 /// One waiter in the order of service.
@@ -141,8 +144,9 @@ impl Usher {
         self.runs_transactions |= spans_shards;
         self.spanning += usize::from(spans_shards);
         self.roll.add(place, seat);
+        let state = State::Idle(0);
         self.guests
-            .insert(seat, Guest { id, spans_shards, state: State::Idle(0), unlisted_us: None });
+            .insert(seat, Guest { id, spans_shards, state, unlisted_us: None, may_miss: false });
     }
 
     /// Says whether a waiter is to be expected, since its first try is under way.
@@ -162,6 +166,9 @@ impl Usher {
     pub fn handle_ended(&mut self, id: WaiterId) {
         if self.leads {
             self.roll.note_ended(id);
+            for seat in self.roll.seats(id) {
+                self.guests.get_mut(seat).expect("it is seated").may_miss = false;
+            }
         }
     }
 
@@ -278,7 +285,7 @@ impl Usher {
         self.dismiss_silent(&view, &order, &is_silent, &mut actions);
         self.pass_over(now_us, &view, &is_silent, &mut actions);
         self.fold(now_us, &view, (&listed, &order), &mut actions);
-        self.call(now_us, &order, &mut actions);
+        self.call(now_us, &view, &order, &mut actions);
         self.is_settled &= self.absent.is_empty()
             && self.called.is_empty()
             && !self.roll.is_anybody_away()
@@ -422,7 +429,7 @@ impl Usher {
     }
 
     /// Makes the offers that are due, and runs the accepted tries that no older waiter holds up.
-    fn call(&mut self, now_us: u64, order: &[Turn], actions: &mut Vec<Action>) {
+    fn call(&mut self, now_us: u64, view: &View, order: &[Turn], actions: &mut Vec<Action>) {
         // One that was called may since have been put far back by older ones. One whose wait has
         // ended may need another try to learn of that.
         let called = self.called.iter().map(|seat| (self.guests[seat].id, false));
@@ -430,8 +437,13 @@ impl Usher {
         let mut is_held_up = false;
         for (id, is_due) in order.iter().map(|it| (it.place.2, it.is_due)).chain(others) {
             let mut has_answered = false;
+            let place = self.roll.place(id);
+            let is_behind_overflow = view.overflow.is_some_and(|it| Some(it.from) <= place);
             for &seat in self.roll.seats(id) {
-                let state = &mut self.guests.get_mut(&seat).expect("it is seated").state;
+                let Guest { state, may_miss, .. } =
+                    self.guests.get_mut(&seat).expect("it is seated");
+                // Tries that are run together have no fold between them.
+                let is_open = *may_miss && matches!(state, State::Idle(_) | State::Running);
                 *state = match std::mem::replace(state, State::Running) {
                     State::Idle(from_us) if is_due && now_us >= from_us => {
                         self.called.insert(seat);
@@ -439,13 +451,14 @@ impl Usher {
                         State::Offered(now_us)
                     }
                     State::Accepted(offered_us, attempt) if !is_held_up => {
+                        *may_miss = is_behind_overflow;
                         self.called.remove(&seat);
                         actions.push(Action::Run(seat, attempt, offered_us));
                         State::Running
                     }
                     state => state,
                 };
-                has_answered |= !matches!(state, State::Offered(_));
+                has_answered |= !is_open && !matches!(state, State::Offered(_));
             }
             is_held_up |= is_due && !has_answered;
         }

@@ -1,6 +1,7 @@
 use std::cell::Cell;
 
-use onetrip_commands::turn::Waiter;
+use onetrip_commands::Key;
+use onetrip_commands::turn::{Waiter, pass_over};
 
 use super::*;
 
@@ -76,4 +77,27 @@ fn a_guest_that_has_found_the_line_full_is_added_to_the_overflow() {
     let overflow = Some(Overflow { from: place(last + 1), count: 2, revision: 0 });
     let fold = Fold { seen: None, overflow, ids: Vec::new(), relisted: Vec::new() };
     assert_eq!(usher.poll(0, |_| false), [Action::Fold(fold)]);
+}
+
+#[test]
+fn a_folded_waiter_whose_try_may_miss_is_not_overtaken() {
+    let (mut usher, overflow) =
+        (leading(0, 0..0), Overflow { from: place(1), count: 2, revision: 1 });
+    usher.handle_logged(View { length: 2, overflow: Some(overflow), ..View::default() });
+    (1..=2).for_each(|id| usher.handle_attend((0, id), place(id), false));
+    // Any command will do.
+    let attempt = || pass_over(&Key::user(b"q"), &[], 0);
+    let runs = |usher: &mut Usher, now_us| {
+        let run = |action| if let Action::Run((_, id), ..) = action { Some(id) } else { None };
+        Vec::from_iter(usher.poll(now_us, |_| false).into_iter().filter_map(run))
+    };
+    runs(&mut usher, 0);
+    usher.handle_accept((0, 1), attempt());
+    assert_eq!(runs(&mut usher, 0), [1]);
+    usher.handle_accept((0, 2), attempt());
+    assert!(runs(&mut usher, 0).is_empty());
+    usher.handle_tried(0, (0, 1), Tried::Missed);
+    assert!(runs(&mut usher, 0).is_empty() && runs(&mut usher, REST_US).is_empty());
+    usher.handle_accept((0, 1), attempt());
+    assert_eq!(runs(&mut usher, REST_US), [1, 2]);
 }

@@ -1,25 +1,32 @@
 //! Both ends of a leader's [inquiry](onetrip_commands::inquiries) into the elements that are out.
 
 use std::collections::HashMap;
-use std::future::poll_fn;
+use std::convert::Infallible;
+use std::future::{pending, poll_fn};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use onetrip_commands::Key;
-use onetrip_commands::inquiries::Inquiry;
+use onetrip_commands::inquiries::{Doubt, Inquiry};
 use onetrip_driver::Uptime;
 use onetrip_protocol::ids::NodeId;
+use onetrip_protocol::version::Version;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::waiters::RETRY_AFTER;
+use super::waiters::{RETRY_AFTER, Waiters};
 use crate::line::Line;
 use crate::message::{Answer, Message};
 use crate::node::Node;
 
-/// How long an inquiry goes on, and how long its answer is then kept.
+/// After how long an inquiry is late, and how long its answer is kept.
 const INQUIRY_LASTS: Duration = Duration::from_secs(3);
+/// How long a [`Message::Returning`] is in force.
+const NOTICE_LASTS: Duration = Duration::from_secs(1);
+/// A GIVEUP takes two writes, unless it is stuck behind one that waits for it.
+const RETURN_IS_LATE_AFTER: Duration = Duration::from_millis(1500);
 
 /// A pop's keys, and a time after which it may have taken from them.
 type Owed = (Arc<[Key]>, Uptime);
@@ -71,6 +78,41 @@ impl Drop for Debt {
     }
 }
 
+impl Waiters {
+    /// Keeps the keys from getting another type while it is polled. No inquiry would find a GIVEUP,
+    /// which may come through any node, and after that has answered.
+    pub(super) async fn announce_return(&self, keys: &[Key]) -> Infallible {
+        let (client, began) = (&self.node.client, Uptime::now());
+        while client.version().has(Version::V0_7) {
+            let (map, is_late) = (client.map(), began.elapsed() >= RETURN_IS_LATE_AFTER);
+            for key in keys {
+                let shard = key.shard(map.shards());
+                let mut nodes = map.owners(shard).to_vec();
+                // While a shard moves, the map may not name its leader.
+                let leader = *self.leaders[usize::from(shard)].borrow();
+                nodes.extend((!nodes.contains(&leader)).then_some(leader));
+                for line in nodes.into_iter().map(|node| self.node.line_to(node)) {
+                    if !line.is_congested() {
+                        line.send(&Message::Returning(key.clone(), is_late));
+                    }
+                }
+            }
+            sleep(NOTICE_LASTS / 4).await;
+        }
+        pending().await
+    }
+
+    pub(crate) fn handle_returning(&self, key: Key, is_late: bool) {
+        let (node, doubt) =
+            (self.node.clone(), if is_late { Doubt::Lasting } else { Doubt::Brief });
+        node.host.awaited().inquiries.begin_return(key.clone(), doubt);
+        tokio::spawn(async move {
+            sleep(NOTICE_LASTS).await;
+            node.host.awaited().inquiries.end_return(key, doubt);
+        });
+    }
+}
+
 /// Puts the questions of this node's leaders to the borrowers.
 pub async fn keep_inquiring(node: Arc<Node>) {
     loop {
@@ -82,17 +124,28 @@ pub async fn keep_inquiring(node: Arc<Node>) {
 async fn inquire(node: Arc<Node>, inquiry: Inquiry) {
     let (map, mut answers) = (node.client.map(), JoinSet::new());
     for peer in map.present().filter(|peer| inquiry.concerns(peer.id)) {
-        answers.spawn(is_settled(node.clone(), peer.id, inquiry.key.clone()));
+        answers.spawn(wait_until_settled(node.clone(), peer.id, inquiry.key.clone()));
     }
     let inquiries = &node.host.awaited().inquiries;
-    if timeout(2 * INQUIRY_LASTS, answers.join_all()).await.is_ok_and(|it| !it.contains(&false)) {
-        inquiries.note_repaid(&inquiry);
-        sleep(INQUIRY_LASTS).await;
+    let mut answers = pin!(answers.join_all());
+    if timeout(INQUIRY_LASTS, &mut answers).await.is_err() {
+        inquiries.note_late(&inquiry);
+        if timeout(3 * INQUIRY_LASTS, answers).await.is_err() {
+            return inquiries.close(&inquiry);
+        }
     }
+    inquiries.note_repaid(&inquiry);
+    sleep(INQUIRY_LASTS).await;
     inquiries.close(&inquiry);
 }
 
-async fn is_settled(node: Arc<Node>, peer: NodeId, key: Key) -> bool {
+async fn wait_until_settled(node: Arc<Node>, peer: NodeId, key: Key) {
+    while !is_settled(&node, peer, key.clone()).await {
+        sleep(RETRY_AFTER).await;
+    }
+}
+
+async fn is_settled(node: &Node, peer: NodeId, key: Key) -> bool {
     let line = node.line_to(peer);
     line.wait_for_room().await;
     matches!(line.request(|number| Message::Settle(number, key)).next().await, Some(Answer::Clear))

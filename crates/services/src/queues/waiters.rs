@@ -219,14 +219,22 @@ impl Waiters {
             Some(Reply::decode(&reply)).filter(Reply::is_error).map_or(Ok(reply), Err)
         };
         let attempt = pop.attempt(once, moment())?;
-        let reply = run(closing(&attempt)).await?;
-        // Without a loan, an earlier release may have put it back already, under another token.
-        if blocking::has_loan(&reply) {
-            for part in pop.undo(&attempt, &reply, undo_life_ms(once.ttl_ms)) {
-                run(part).await?;
+        let giving_up = async {
+            let reply = run(closing(&attempt)).await?;
+            // Without a loan, an earlier release may have put it back already, under another token.
+            if blocking::has_loan(&reply) {
+                for part in pop.undo(&attempt, &reply, undo_life_ms(once.ttl_ms)) {
+                    run(part).await?;
+                }
             }
+            Ok(Reply::OK)
+        };
+        let keys = Vec::from_iter(pop.sources().map(|source| source.key));
+        tokio::select! {
+            biased;
+            never = self.announce_return(&keys) => match never {},
+            outcome = giving_up => outcome,
         }
-        Ok(Reply::OK)
     }
 
     /// How many pops are under way.

@@ -25,6 +25,8 @@ impl Call {
             Ok(reply) if reply == blocking::DEFERRED.encode() => true,
             answer => return Ok(answer),
         };
+        self.has_missed = true;
+        self.note_debt();
         let look = is_deferred.then(|| self.finds_keys_empty(time_is_up.deadline()));
         let is_nil = async {
             match look {
@@ -83,6 +85,7 @@ impl Call {
             return Err(Interruption::Failed(OUT_OF_TOUCH));
         }
         let attempt = blocking::in_turn(&self.attempt);
+        self.debt.set(Some(self.unused_at));
         match self.try_now(attempt, Sent::after(ended)).await? {
             Ok(reply) if blocking::found_nothing(&reply) => Err(Interruption::TimedOut),
             Ok(reply) if reply == Gate::refusal() => Err(Interruption::Failed(RESTORING)),

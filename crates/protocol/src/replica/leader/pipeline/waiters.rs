@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use onetrip_commands::awaited::{self, LONGEST_WAIT_MS, Overtaken};
 use onetrip_commands::transaction::{Step, StepReply};
-use onetrip_commands::{Command, Effects, Key, blocking, restore};
+use onetrip_commands::{Command, Effects, Key, Reply, blocking, restore};
 
 use super::{ExecutionMode, Pipeline};
-use crate::deadline::TermTime;
+use crate::deadline::{self, TermTime};
 use crate::ids::{Now, RequestId, SessionId};
 use crate::replica::leader::parked::{Blocker, Write};
 use crate::replica::leader::shard::Output;
@@ -77,6 +77,10 @@ impl Pipeline<'_, '_> {
             Overtaken::Line => Ok(refusal(blocking::DEFERRED.encode())),
             // A decision must free its locks, or the waiters could not be served.
             _ if born_ms.is_some() => Ok(refusal(StepReply::GaveWay.encode())),
+            // The put-back may be stuck behind this very write, as are others of its session.
+            Overtaken::LatePutBack => {
+                Ok(refusal(Reply::error(format!("TRYAGAIN {}", deadline::REFUSAL)).encode()))
+            }
             _ => {
                 if self.is_limited() {
                     self.throttles.holds.held_us.insert(write.request.id, self.cx.now.mono_us);
