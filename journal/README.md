@@ -9,7 +9,8 @@ The work that followed a102b47 reached the main branch as one commit, f3cb5e9. T
 entries name from that time, such as 22cadea and 56c09de, were steps towards it and are not in the
 repository.
 
-[The scoreboard](scoreboard.md) has each target of the release in progress, as met or missed.
+[The scoreboard](scoreboard.md) has the bugs of the release in progress, as fixed or open. [That of 0.6.0](scoreboard-of-0.6.0.md)
+has its targets, as met or missed.
 
 ## Writes and witnesses
 
@@ -17,8 +18,11 @@ repository.
 - [sessions-and-following](sessions-and-following.md): why a session's own writes never conflict.
 - [order-within-a-tag](order-within-a-tag.md): keeping a connection's commands on a tag in order.
 - [order-without-tags](order-without-tags.md): keeping the place of a command whose key has no tag.
+- [chains-as-a-shortcut](chains-as-a-shortcut.md): why a pipeline's commands no longer share each other's fate.
+- [one-date](one-date.md): from when a time to live counts.
 - [deadlines](deadlines.md): why a write that was held up cannot overwrite a later one.
 - [held-sends](held-sends.md): counting that deadline from the client's send, on slow links too.
+- [arrivals](arrivals.md): bounding when a write arrived, for any number of sockets.
 - [held-requests](held-requests.md): what it costs to hold requests back from a machine that may have been frozen.
 - [forwarding](forwarding.md): how a region's gateways came to share one session for each shard.
 - [homes](homes.md): when a player's home region moves.
@@ -29,6 +33,8 @@ repository.
 - [local-reads](local-reads.md): linearizable reads at home, under leases that every commit waits for.
 - [services](services.md): stale reads, blocking pops and pub/sub, outside the protocol.
 - [waiters-in-the-log](waiters-in-the-log.md): the lines of blocking pops, in their keys' headers.
+- [folded-waiters](folded-waiters.md): lines of thousands of waiters, silent nodes and put-backs.
+- [order-of-messages](order-of-messages.md): what a repeated PUBLISH answers, and order across connections.
 - [tokens](tokens.md): how ONCE tokens are kept cheaply.
 - [wrong-answers-of-tokens](wrong-answers-of-tokens.md): three bugs around ONCE tokens.
 
@@ -51,6 +57,7 @@ repository.
 - [moving-shards](moving-shards.md): the cluster map, and how fast shards move.
 - [cluster-settings](cluster-settings.md): users and settings in the map, and revoking a password
   on a node that is away.
+- [changes-without-their-author](changes-without-their-author.md): changes that outlive their node, and reach every client.
 - [gateway-regions](gateway-regions.md): regions that hold no data, with no new format.
 - [balancing](balancing.md): moving shards off a busy node, without going to and fro.
 - [kubernetes](kubernetes.md): one config for many nodes, and a first start with no hand work.
@@ -137,6 +144,7 @@ repository.
 - [zstd-tables](zstd-tables.md): one layout for all values under 32 KiB, at half the size.
 - [cold-players](cold-players.md): a leader's memory, what its cache admits, restarts and logins.
 - [erasure](erasure.md): the space of deleted data, and when its last trace is gone.
+- [who-may-delete](who-may-delete.md): every path that deletes stored data, with its proof.
 - [many-nodes](many-nodes.md): heartbeats among a hundred nodes.
 - [cache-misses](cache-misses.md): what the leaders' caches keep, and where their memory comes from.
 - [leader-and-store](leader-and-store.md): caching what is absent, and compressing the store.
@@ -169,9 +177,11 @@ repository.
 - [entries-between-regions](entries-between-regions.md): entries that refer to records, fewer of
   them, and links that compress.
 - [packed-json](packed-json.md): shorter JSON under TLS, with sizes that test no guess.
+- [safe-sizes](safe-sizes.md): every place where a length could test a guess.
 - [lossy-links](lossy-links.md): what one link that loses packets does to a cluster.
 - [real-packets](real-packets.md): a network of namespaces in the lab, and what 0.5.0 does on it.
 - [ordinary-networks](ordinary-networks.md): BBR on loss, warm windows, and QUIC with parity against second sends on TCP.
+- [half-working-links](half-working-links.md): small MTUs, forgotten flows and throttled UDP.
 - [extra-threads](extra-threads.md): what a thread does when it comes to lead two shards.
   **Replaced** by pacing-once.
 - [surroundings](surroundings.md): a stuck log, slow names, pipes, open files and full ports.
@@ -196,6 +206,7 @@ repository.
 - [promises-of-0.3.0](promises-of-0.3.0.md): those runs for 0.3.0, with a check of its new promises.
 - [promises-of-0.4.0](promises-of-0.4.0.md): those runs for 0.4.0, with verdicts on its changed tests.
 - [promises-of-0.6.0](promises-of-0.6.0.md): what 0.6.0 promises beside 0.5.0, and the runs that checked it.
+- [promises-of-the-additions](promises-of-the-additions.md): what the proxy, streams and regions promise.
 - [bugs](bugs.md): each bug that a check found up to b542b10, and its regression test.
 - [cost-of-the-fixes](cost-of-the-fixes.md): b542b10 measured against the code with its bugs fixed.
 - [bugs/](bugs): one file for each bug since then, named by its id and its symptom.
@@ -203,6 +214,7 @@ repository.
 - [time-of-the-tests](time-of-the-tests.md): where `./test` spent its time, and what was cut.
 - [loosened-tests](loosened-tests.md): verdicts on tests that were loosened after they failed.
 - [changed-tests-of-0.6.0](changed-tests-of-0.6.0.md): verdicts on the tests, judges and promises that changed.
+- [changed-tests-of-0.7.0](changed-tests-of-0.7.0.md): those verdicts for 0.7.0.
 - [intermittent-failures](intermittent-failures.md): tests that failed now and then, and their
   causes.
 - [following-the-guide](following-the-guide.md): the guides and examples, tried as they are written.

@@ -345,7 +345,7 @@ fn a_library_that_sends_until_it_gives_up_has_its_repeat_refused() {
 fn a_write_that_is_sent_again_at_once_is_not_applied_twice() {
     let cluster = one_node();
     let (proxy, mut direct) = (cluster.proxy(), Wire::open(&cluster.node(0).resp));
-    for player in 0..1000 {
+    for player in 0..10_000 {
         let key = format!("gold{player}");
         send(&mut Wire::open(&proxy.address), &format!("INCR {key}"));
         Wire::open(&proxy.address).call(&["INCR", &key]);
@@ -385,6 +385,8 @@ fn reads_that_trail_each_other_get_past_a_refusal() {
     let mut replies = BufReader::new(socket.try_clone().unwrap()).lines().map(Result::unwrap);
     write!(socket, "GET {{a}}\r\n").unwrap();
     replies.next();
+    write!(socket, "SET {{closed}} open\r\n").unwrap();
+    assert_eq!(replies.next().unwrap(), "+OK");
     close_tag(&cluster, "closed");
     write!(socket, "GET {{closed}}\r\n").unwrap();
     std::thread::spawn(move || {
@@ -394,6 +396,7 @@ fn reads_that_trail_each_other_get_past_a_refusal() {
     });
     eventually("it has been refused", || metric("repeats_total") > 3.0);
     open_tag(&cluster);
+    assert_eq!(Vec::from_iter(replies.by_ref().take(2)), ["$4", "open"]);
     replies.take(300).for_each(|reply| assert_eq!(reply, "$-1"));
 }
 
