@@ -83,7 +83,9 @@ impl<F: Future> Future for EndingIdleness<F> {
 /// A runtime for a node. It has a thread for blocking work from the start, and gives none up, since
 /// `spawn_blocking` panics if there is none and the system has none to give.
 pub fn start_runtime(builder: &mut Builder) -> io::Result<Runtime> {
-    let runtime = builder.enable_all().thread_keep_alive(Duration::MAX).build()?;
+    const STACK_BYTES: usize = 2 << 20;
+    builder.thread_stack_size(STACK_BYTES).thread_keep_alive(Duration::MAX);
+    let runtime = builder.enable_all().build()?;
     runtime.spawn_blocking(|| {});
     Ok(runtime)
 }
