@@ -26,7 +26,7 @@ Three outside tests of the refused work showed 40 faults, and five tests of the 
 | Lost or doubled data | D7903, D7905, D7908, D7909, D7921, D8545, W7606, most of O7620 | O7610, D8540, the rest of O7620, W8546 |
 | Secrets | S7906 | |
 | Wrong answers | W7607, W7609, W7616, W7904, O7410 | W7922 |
-| Stops and waits | H7608, H7907, H7924, H8105, H8108, O7411, O8106, O8107, O8109 | H7917, H7919, H7923, H7925, O7918, O7920 |
+| Stops and waits | H2600, H7608, H7907, H7924, H8105, H8108, O7411, O8106, O8107, O8109 | H7917, H7919, H7923, H7925, O7918, O7920 |
 
 O7920 comes from the fix of O8107, and H7923 partly from those of the pipelines. One fault is only noted here: `XPENDING` with `IDLE` can run
 out of steps at 50,000 pending entries.
@@ -38,6 +38,7 @@ out of steps at 50,000 pending entries.
 - [Eight places](arrivals.md) still have a count or a delay in place of a proof.
 - The older dangers at the top of [the known issues](../docs/known-issues.md#lost-data-and-wrong-answers) are listed again, but not fixed, and most
   have no test. Long pipelines on shared untagged keys are still ten times slower than with 0.5.0.
+- With half of the links down, the lead [can go to and fro](bugs/H2600-half-of-the-links-are-down.md#a-voter-without-a-quorum-campaigned-first). The new order of campaigning has no deliberate break.
 - The rules of D8545 have no scenario or deliberate break, and the simulator does not judge which waiter gets which element.
 - The last fixes had no outside tester, and some tests were not seen to fail first. The fix for a repeat's 2 s for each `PUBLISH` has no test of its own.
 - A node now deletes quarantined data if it has no room to catch up, which 0.6.0 promised not to do. No outside test has run that.

@@ -1,7 +1,7 @@
 # Half of the links are down
 
 Two of 7,900 fresh schedules broke the promise of progress during a lasting fault. Neither lost a write or gave a wrong
-answer. Both are fixed, and `schedules_that_cut_half_of_the_links_keep_serving` replays them. Slow cases remain.
+answer. Both are fixed, and `schedules_that_cut_half_of_the_links_keep_serving` replays them.
 
 ## A client never looked for a relay
 
@@ -44,11 +44,19 @@ links fail, most in one direction. Some voter always keeps a quorum.
 The story failed because just after a death, a dead voter seems to have a quorum that the living lack. They all waited,
 and were too late to fence it. So only a voter that has seen its own term fail now waits.
 
-## What is open
+## A voter without a quorum campaigned first
 
-Five of the six stories serve within 7.3 s. In the sixth, seven links fail. Elections fail until a voter without a quorum wins and resigns, and the
-shard serves after 10.5 s. The scenario is `most_links_fail_as_a_fenced_voter_returns`. The fourth row's rule is better,
-and needs only a scenario in place of the seed of `a_copy_of_a_disk_that_was_given_up_is_not_taken_for_sound`.
+`onetrip-sim replay 244 --flushes`
+
+Five of the six stories served within 7.3 s, and the sixth after 10.5 s. Seed 244 met the same once other changes had altered what it
+plays. The one voter with a quorum ranked itself behind two whose news it never got, and which therefore seemed to reach everybody. A voter
+without a quorum won meanwhile, and resigned.
+
+The order of campaigning now begins with the voters that have a quorum, and that the one who ranks them reaches. Unlike the second row's rule,
+this adds no wait, so a dead voter that seems to have a quorum costs the others one rank at most. Seed 244 passes, and the sixth story has
+its leader within 5 s. It is the scenario `most_links_fail_as_a_fenced_voter_returns`. The 900 stories were not drawn again.
+
+In seed 244 the lead still goes to and fro between two voters while the links are down, with a handoff about every 0.7 s.
 
 ## A voter stayed alone in a later term
 

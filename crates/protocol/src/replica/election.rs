@@ -304,15 +304,20 @@ impl Election {
         core.tell_all(cx, body);
     }
 
-    /// How many others should campaign before us. A node that cannot work comes after all that can.
+    /// How many others should campaign before us. Voters that have a quorum go first, since one
+    /// without could win by votes that come one way, and then commit nothing. One that we do not
+    /// reach may only seem to have one, since its news does not arrive.
     ///
-    /// So does one that has just led in vain and is stranded, since it might win again by a vote
-    /// that comes one way. Others may only seem stranded, until the news of a death has gone round.
+    /// A node that cannot work waits out all the ranks, and so does one that has just led in vain
+    /// and is stranded. Others may only seem stranded, until the news of a death has gone round.
     fn choose_rank(&self, core: &Core, cx: &Context) -> usize {
         let gone =
             self.last_leader.map_or(Regions::NONE, |leader| Regions::NONE.with(leader.id.region()));
         let up = Regions::all(core.settings.regions).without(gone).with(core.id.region());
-        let ranking = placement::rank_candidates(core, cx, up);
+        let mut ranking = placement::rank_candidates(core, cx, up);
+        let reached = placement::reached_from(core, cx, core.id.region());
+        let is_sound = |region| reached.contains(region) && placement::has_quorum(core, cx, region);
+        ranking.sort_by_key(|&(region, _)| !is_sound(region));
         let rank = ranking.iter().position(|&(region, _)| region == core.id.region()).unwrap_or(0);
         let could_lead = cx.surroundings.health.can_work(core.id.node())
             && !(self.has_led_in_vain && placement::is_stranded(core, cx));

@@ -19,7 +19,7 @@ mod traffic;
 use self::ability::Ability;
 pub use self::ability::{has_quorum, is_stranded};
 use self::costs::rank;
-pub use self::costs::{may_lead_after, rank_candidates};
+pub use self::costs::{may_lead_after, rank_candidates, reached_from};
 use self::settled::Settled;
 use self::traffic::Traffic;
 use super::replication::{Balance, Followers, Group};
