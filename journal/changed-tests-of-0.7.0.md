@@ -22,6 +22,7 @@ The repairs had no further reader, and neither had these later changes:
 - `no_client_goes_by_an_order_that_has_been_changed` expects `TRYAGAIN` at a batch's first command on data, in place of at `BATCH`.
   It also asserts that nothing was written.
 - `TestALaterSocketIsNotStaleAfterReadWrite` expects the `CLIENT` command that a new socket now sends.
+- `a_scripts_message_does_not_depend_on_its_senders_connection` [observes that its script has run](intermittent-failures.md#a-script-that-had-not-begun).
 - `three_nodes_in_one_region` waits for `status` before it reads it.
 
 The rows that [the verdicts for 0.6.0](changed-tests-of-0.6.0.md) find weaker are still so, but for the count of allocated bytes.

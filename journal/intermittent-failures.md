@@ -493,3 +493,13 @@ In the third, the disk stalled every node for over a minute. Pops through proxie
 list 85 s after it was pushed. We infer that one of those pops had taken it, and that its node put it back, as the manual says. No
 job was lost or doubled. The judge knows no such return, since the other teams repeat a pop until they know its outcome, and it
 reported a write that took effect after its deadline. **That gap in the judge is open.** It needs an outage of 60 s.
+
+## A script that had not begun
+
+`a_scripts_message_does_not_depend_on_its_senders_connection` heard no message in a rehearsal, and in 20 of 20 runs after it. It had passed on a
+crowded machine. The logs of its nodes held the write that stores the script's source, but not the script's own request. So the script had never
+run, and owed no message.
+
+A node's first `EVAL` of a script on an untagged key is held for a round trip, while the source is stored. `CLIENT LIST` shows `cmd=eval` meanwhile,
+which the test took for a sign that the script had been sent. Since [S7353](bugs/S7353-held-writes-start-after-a-revocation.md), a held command does
+not start after a revocation or a `CLIENT KILL`. The test now reads the script's key after the kill, and demands the message of a script that has run.

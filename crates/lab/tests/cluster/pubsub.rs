@@ -251,14 +251,19 @@ fn a_scripts_message_does_not_depend_on_its_senders_connection() {
     let cluster = TestCluster::on("three-regions");
     let mut listener = subscriber(&cluster, "eu-1", "SUBSCRIBE gifts");
     cluster.insist("eu-1", &["DEL", "k"]);
-    let mut sender = cluster.client("eu-1");
-    let id = say(&mut sender, &["CLIENT ID"]).remove(0);
-    let script = "redis.call('INCR', KEYS[1]) redis.call('PUBLISH', 'gifts', 'sword')";
-    sender.send(&["EVAL", script, "1", "k"]);
-    sender.flush().unwrap();
-    eventually("the script has begun", || cluster.lists("eu-1", "cmd=eval").then_some(()));
-    cluster.insist("eu-1", &["CLIENT", "KILL", "ID", &id]);
-    assert_eq!(next_payload(&mut listener), "sword");
+    let script = "redis.call('SET', KEYS[1], ARGV[1]) redis.call('PUBLISH', 'gifts', ARGV[1])";
+    let mut gifts = (0..).map(|number| format!("sword{number}"));
+    // A script that its node still holds back ends with its connection, and owes no message.
+    let gift = eventually("a script has run although its connection was ended", || {
+        let (mut sender, gift) = (cluster.client("eu-1"), gifts.next().unwrap());
+        let id = say(&mut sender, &["CLIENT ID"]).remove(0);
+        sender.send(&["EVAL", script, "1", "k", &gift]);
+        sender.flush().unwrap();
+        eventually("the script has come", || cluster.lists("eu-1", "cmd=eval").then_some(()));
+        cluster.insist("eu-1", &["CLIENT", "KILL", "ID", &id]);
+        (cluster.insist("eu-1", &["GET", "k"]).bytes() == Some(gift.as_bytes())).then_some(gift)
+    });
+    while next_payload(&mut listener) != gift {}
 }
 
 #[test]
