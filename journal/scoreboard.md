@@ -10,7 +10,7 @@ are still [those of 0.6.0](scoreboard-of-0.6.0.md), since no benchmark or trial 
 | The suite | 1 | 1 | O7902 | |
 | Lost data, leaks and storage | 20 | 18 | D7350 (two), D7351, D7900, S7351 to S7353, C7354, H7353, H7359, O7354 to O7358 | O7360, O7361 |
 | Pipelines of untagged keys | 12 | 12 | O7400 to O7409 | |
-| Pops, scripts and functions | 19 | 17 | D1225, W8530 to W8533, H8534 to H8538, W7901, W1112, W8100, D8101, H8102, H8103 | H8110, O8104 |
+| Pops, scripts and functions | 19 | 18 | D1225, W8530 to W8533, H8534 to H8538, W7901, W1112, W8100, D8101, H8102, H8103 | H8110, O8104 |
 | Packages and operators | 20 | 19 | W7601, W7602, W7604, O6400, W7611, W7612, W7615, H7613, H7614 | H7617 |
 | Links and memory | 9 | 9 | H7750 to H7754, O7755 to O7758 | |
 | The door and the queues | 8 | 1 | None. `one_hot_tag_starves_other_users_repeats` passed without a fix. | H7910 to H7912, O7913 to O7916 |
@@ -30,6 +30,19 @@ Three outside tests of the refused work showed 40 faults, and five tests of the 
 
 O7920 comes from the fix of O8107, and H7923 partly from those of the pipelines. One fault is only noted here: `XPENDING` with `IDLE` can run
 out of steps at 50,000 pending entries.
+
+## Checks
+
+| Check | Result |
+|---|---|
+| The first rehearsal | It began at minute 78, and was stopped before the tests of clusters. It **failed** on two long lines, and on seed 244 of the flushes (H2600). |
+| The second | It was stopped, since it had that seed too. A run of the tests beside it **failed** `a_node_that_can_start_no_thread_leaves_its_data_alone`, since the runtime's new thread failed before the log's. |
+| The third | It **failed** [one test](intermittent-failures.md#a-script-that-had-not-begun), whose premise was wrong, and passed all else. |
+| The fourth, of 9dc0cf0a | Every step up to the Rust tests passed, and the rest had not ended. |
+| The promise checker | It passed with seed 7011003, on the linked build of the final code: 769,094 requests and 117 faults. |
+| The scripts of the first table, on that build | 68 of the 72 in its first five rows passed, and O7360, O7361, O8104 and H7617 showed. H8110 did not show, but has no fix. Seven of the nine on links and memory passed, and a time limit cut off the other two, which had passed for their fixer. Those of the door were not run again. |
+| Earlier releases | The data of each opens whole, and 0.6.0 is refused beside this build. |
+| Soaks | 42 new tests of processes ran 12 or 16 times each beside a build, with no failure. None had the 150 runs that are asked for, and there was no soak of all tests. |
 
 ## What else is not done
 
