@@ -38,7 +38,7 @@ out of steps at 50,000 pending entries.
 | The first rehearsal | It began at minute 78, and was stopped before the tests of clusters. It **failed** on two long lines, and on seed 244 of the flushes (H2600). |
 | The second | It was stopped, since it had that seed too. A run of the tests beside it **failed** `a_node_that_can_start_no_thread_leaves_its_data_alone`, since the runtime's new thread failed before the log's. |
 | The third | It **failed** [one test](intermittent-failures.md#a-script-that-had-not-begun), whose premise was wrong, and passed all else. |
-| The fourth, of 9dc0cf0a | Every step up to the Rust tests passed, and the rest had not ended. |
+| The fourth, of 9dc0cf0a | It passed, in 2,043 s. |
 | The promise checker | It passed with seed 7011003, on the linked build of the final code: 769,094 requests and 117 faults. |
 | The scripts of the first table, on that build | 68 of the 72 in its first five rows passed, and O7360, O7361, O8104 and H7617 showed. H8110 did not show, but has no fix. Seven of the nine on links and memory passed, and a time limit cut off the other two, which had passed for their fixer. Those of the door were not run again. |
 | Earlier releases | The data of each opens whole, and 0.6.0 is refused beside this build. |
