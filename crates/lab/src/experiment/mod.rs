@@ -21,6 +21,7 @@ mod owners;
 mod plot;
 mod saturation;
 mod scaling;
+mod slow_machines;
 mod stall;
 mod transactions;
 mod upgrade;
@@ -103,6 +104,8 @@ enum Name {
     Upgrade,
     /// Surges and failures near the best rate, which is found first unless --rate gives it
     Overload,
+    /// Three of fifteen nodes lose 40% of their time, with TLS and 256 shards
+    SlowMachines,
     /// The rate held by one, two and four nodes a region, each on one core
     Scaling,
     /// Uncontended trades between two players in different shards
@@ -223,6 +226,7 @@ impl Args {
                 Name::MoveRegions => moving::move_regions,
                 Name::Upgrade => upgrade::upgrade,
                 Name::Overload => overload::overload,
+                Name::SlowMachines => slow_machines::slow_machines,
                 Name::Scaling => scaling::scaling,
                 Name::Trades => transactions::trades,
                 Name::Deposits => transactions::deposits,

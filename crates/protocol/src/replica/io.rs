@@ -151,6 +151,8 @@ pub enum Milestone {
     HandingOff {
         /// The transferee's node.
         to: NodeId,
+        /// The reason, in one word.
+        cause: &'static str,
     },
     /// The leader cannot commit or hand off, and has stepped down.
     Resigned,

@@ -366,6 +366,7 @@ impl Driver {
                     load = ?is.load,
                     slow_by_us = is.slow_by_us,
                     is_overflowing = is.is_overflowing,
+                    lag = ?node.lag(),
                     "this node's health has changed"
                 );
             }

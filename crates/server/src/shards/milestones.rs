@@ -7,7 +7,7 @@ use tracing::{info, warn};
 
 pub fn log(shard: ShardId, term: Term, milestone: Milestone) {
     match milestone {
-        Milestone::HandingOff { to } => info!(shard, term, to, "handing off"),
+        Milestone::HandingOff { to, cause } => info!(shard, term, to, %cause, "handing off"),
         Milestone::Resigned => info!(shard, term, "stepping down, since this node is stalled"),
         Milestone::Campaigning { last_index } => {
             info!(shard, term, last_index, "campaigning")

@@ -234,6 +234,11 @@ impl Node {
         health
     }
 
+    /// What this node waits for, beyond what distance explains. It is for the log.
+    pub fn lag(&self) -> impl std::fmt::Debug {
+        self.monitor.load_tracker.lag
+    }
+
     fn judge_health(&mut self, now_us: u64) {
         let mut health = self.monitor.judge(now_us, self.targets());
         // Its leaders run no request without the date, so they must make way.

@@ -1,5 +1,6 @@
 //! The old leader's half of a [handoff](crate::replica::handoff).
 
+use super::placement;
 use super::replication::{Demand, Sender};
 use super::tail::Tail;
 use crate::entry::Op;
@@ -26,7 +27,8 @@ impl OutgoingHandoff {
         transferee: ReplicaId,
     ) -> OutgoingHandoff {
         assert_ne!(transferee, core.id);
-        core.report(cx, Milestone::HandingOff { to: transferee.node() });
+        let cause = placement::cause(core, cx, transferee.region());
+        core.report(cx, Milestone::HandingOff { to: transferee.node(), cause });
         tail.close(core, cx.now);
         let demand = Demand { is_urgent: true, ..Demand::default() };
         sender.flush(core, cx.now, demand, &mut tail.references);

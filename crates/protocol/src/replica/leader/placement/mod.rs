@@ -9,6 +9,7 @@
 //! the lead goes to a region that everyone reaches, and each home gets witnesses that it reaches.
 
 mod ability;
+mod cause;
 mod costs;
 mod settled;
 mod spreading;
@@ -18,6 +19,7 @@ mod traffic;
 
 use self::ability::Ability;
 pub use self::ability::{has_quorum, is_stranded};
+pub use self::cause::cause;
 use self::costs::rank;
 pub use self::costs::{may_lead_after, rank_candidates, reached_from};
 use self::settled::Settled;
