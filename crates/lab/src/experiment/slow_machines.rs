@@ -1,5 +1,5 @@
-//! Offers a steady load to fifteen nodes, first undisturbed and then while three of them lose 40% of
-//! their time. Which three changes half way.
+//! Offers a steady load to fifteen nodes, first undisturbed and then while three of them lose 40%
+//! of their time. Which three changes half way.
 
 use std::collections::BTreeMap;
 
