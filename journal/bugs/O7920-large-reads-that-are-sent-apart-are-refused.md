@@ -7,7 +7,9 @@
 **Cause.** Joined reads are sent apart when a follower comes, but their block stays in the session. It is then logged with its whole
 reply, which takes the room for long reads from the real ones.
 
-**Status.** It is open. The block should be cancelled, also at a node to which it was forwarded. The earlier fix stays, since the old
-bug refused reads at any size of memory.
+**Fix.** The block is given up as its reads are sent apart, whether it is in the node's own session, forwarded, or waiting for a local
+read. An owner logs a forwarded read only when its gateway says so, and needs no word. The script had 13 of 24 reads refused, and now has none.
 
-**Test.** `known-issues/slow/O7920-large-reads-that-are-sent-apart-are-refused.py`.
+**Test.** The scenario `joined_reads_that_are_sent_apart_log_no_block`.
+
+**Cost.** None. The leader may still run the block once, and its reply is dropped.

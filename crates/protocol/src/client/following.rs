@@ -14,7 +14,7 @@ use onetrip_commands::Key;
 use smallvec::SmallVec;
 
 use super::ShardClient;
-use super::pending::{Id, Kind};
+use super::pending::{Id, Kind, Waiter};
 use crate::ids::Seq;
 use crate::line::Line;
 
@@ -49,6 +49,15 @@ impl<T> ShardClient<T> {
     pub fn is_busy(&self, line: Line) -> bool {
         let line = self.key_hasher.hash_one(line);
         self.open_read(line).is_some() || self.line_end(line).is_some()
+    }
+
+    /// Ends the line's last command without an outcome, if it is a read whose token `is_unwanted`.
+    pub(crate) fn forget_read(&mut self, line: Line, is_unwanted: impl Fn(&T) -> bool) {
+        let Some(id) = self.open_read(self.key_hasher.hash_one(line)).map(Id::Read) else { return };
+        let waiter = &self.pending.get(id).expect("an open read is pending").waiter;
+        if matches!(waiter, Waiter::Caller(token) if is_unwanted(token)) {
+            self.remove(id);
+        }
     }
 
     /// The ticket of the line's incomplete read, if it has one with no logged copy.

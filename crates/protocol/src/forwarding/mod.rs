@@ -217,6 +217,22 @@ impl<T> Forwarder<T> {
         self.send(now, number, true, out);
     }
 
+    /// Fails the line's last command, if it is a read that is not logged and whose token
+    /// `is_unwanted`.
+    pub fn give_up_read(
+        &mut self,
+        line: Line,
+        is_unwanted: impl Fn(&T) -> bool,
+        out: &mut Outbox<T>,
+    ) {
+        for number in self.table.predecessors(&[line], Seq::MAX) {
+            let entry = self.table.get(number).expect("a predecessor is pending");
+            if entry.session.is_none() && entry.token.as_ref().is_some_and(&is_unwanted) {
+                self.finish(number, Err(Failure::READ_TIMED_OUT), out);
+            }
+        }
+    }
+
     /// Gives the entry an origin session, so that its next copy is logged.
     fn log(&mut self, now: Now, number: Seq) {
         let session = self.session.for_write(now, &self.settings, self.logged == 0);

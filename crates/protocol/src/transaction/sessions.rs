@@ -172,6 +172,17 @@ impl<T> Sessions<T> {
         }
     }
 
+    /// Gives up the block of joined reads that the line ends with. Whatever came behind it would
+    /// have it logged with its reply.
+    pub(crate) fn give_up_joined(&mut self, now: Now, line: Line, out: &mut Outbox<Token<T>>) {
+        let is_joined = |token: &Token<T>| matches!(token, Token::Joined(_));
+        self.plain.forget_read(line, is_joined);
+        self.forwarder.give_up_read(line, is_joined, out);
+        let mut reads = self.local.take_line(line);
+        reads.pop_back_if(|read| is_joined(&read.token));
+        self.send_to_leader(now, reads, out);
+    }
+
     fn send_to_leader(
         &mut self,
         now: Now,

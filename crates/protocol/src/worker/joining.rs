@@ -6,7 +6,7 @@
 //!
 //! A block can meet a limit that none of its reads would meet alone, and they are then sent apart.
 //! That must come before anything that follows them in their line, or they might see its effects.
-//! So they are also sent apart as soon as a follower comes, and the block's reply is then ignored.
+//! So they are also sent apart as soon as a follower comes, and the block is then given up.
 
 use std::vec::Drain;
 
@@ -174,6 +174,8 @@ impl<T> Worker<T> {
     }
 
     pub(super) fn send_apart(&mut self, host: &mut impl Host<T>, shard: ShardId, it: Reads<T>) {
+        let line = Line::of(it.stream, &it.all[0].0.keys[0]);
+        self.step_sessions(host, shard, |it, now, out| it.give_up_joined(now, line, out));
         for (read, token) in it.all {
             let (command, token) = ((read, NEVER_US), Token::Caller(token));
             self.handle_order(host, shard, Order::Submit { stream: it.stream, command, token });
