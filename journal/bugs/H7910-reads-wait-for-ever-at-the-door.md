@@ -8,6 +8,10 @@ reply until it is back.
 **Cause.** Only the session for plain commands can call a shard down, and the door lets no plain command reach it. A read waits
 there with no deadline.
 
-**Status.** It is open, and was not attempted. It belongs to the redesign of the door, which is to be built against a seeded model.
+**Fix.** A read waits at the door for three quarters of the timeout at most, as a write does, and
+[has one deadline](../one-deadline.md). The script's ten reads were answered after 7.5 s, where none had been after 30 s.
 
-**Test.** `known-issues/slow/H7910-reads-wait-for-ever-at-the-door.py`.
+**Test.** `a_writes_wait_counts_from_its_arrival_and_a_reads_from_the_last_answer`, and the door's model in
+`every_command_is_answered_in_time_while_its_shard_is_silent`.
+
+**Cost.** A read whose connection has had no answer for 7.5 s is refused if its shard has no room, where it would have waited on.

@@ -7,6 +7,9 @@
 **Cause.** The gateway keeps no command for a read with fewer than four ahead of it, and takes any command at the door for a
 write.
 
-**Status.** It is open, and was not attempted. It belongs to the redesign of the door, which is to be built against a seeded model.
+**Fix.** The gateway keeps the command of every plain read, and so can always read again. The second cause had been fixed before.
+The script had 169 of 12,000 reads refused, all among a pipeline's first four, and now has none.
 
-**Test.** `known-issues/slow/O7915-pipelines-of-long-reads-are-refused.py`.
+**Test.** `dozens_of_new_connections_that_pipeline_long_reads_are_not_refused`.
+
+**Cost.** Every read is encoded once more, into one small allocation.

@@ -6,6 +6,9 @@
 
 **Cause.** Its first try goes by the time at which it arrived.
 
-**Status.** It is open, and was not attempted. It belongs to the redesign of the door, which is to be built against a seeded model.
+**Fix.** Its time counts from the answer to the pop before it, for which the node had just found its client to be there. A pop with
+a token or behind `SENT` still goes by its arrival, since its client counts on that time, and repeats.
 
-**Test.** `known-issues/slow/O7916-pops-behind-pops-are-refused.py`.
+**Test.** `pops_behind_a_pop_are_served_however_long_that_has_waited_but_no_other_write_is`.
+
+**Cost.** None.

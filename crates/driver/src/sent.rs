@@ -26,7 +26,10 @@ impl Sent {
 
     /// Has its deadline come no later than this, whatever the timeout.
     pub fn until(self, latest_deadline: Option<Uptime>) -> Sent {
-        Sent { latest_deadline, ..self }
+        Sent {
+            latest_deadline: latest_deadline.into_iter().chain(self.latest_deadline).min(),
+            ..self
+        }
     }
 
     /// The time itself.

@@ -210,9 +210,15 @@ impl Connection {
         self.session.now = Uptime::now();
         self.arrived_after = self.arrival.begin_turn(self.watch.empty_until());
         self.session.note_turn(self.received_bytes);
+        if !self.output.is_empty() {
+            self.session.note_served();
+        }
         let mut starved = self.take_commands(cx, allowed, false)?;
         if !starved && self.has_stale_input() {
             starved = self.take_commands(cx, REFUSED_PER_STARTED * allowed, true)?;
+        }
+        if self.session.is_at_door() {
+            self.look_for_hang_up(cx)?;
         }
         self.watch_backlog(starved);
         if self.session.is_popping() && self.has_client_left(cx)? {
@@ -288,6 +294,15 @@ impl Connection {
             self.session.end_wait(TOO_MUCH_BEHIND);
         }
         Ok(self.input_ended)
+    }
+
+    /// Reads on behind a command at the door, but so little that a load stays in its socket.
+    fn look_for_hang_up(&mut self, cx: &mut Context) -> io::Result<()> {
+        while self.input.bytes.len() < MIN_READ_BYTES && self.read(cx)? {}
+        if self.input_ended {
+            self.session.note_hang_up();
+        }
+        Ok(())
     }
 
     fn may_read_on(&self) -> bool {

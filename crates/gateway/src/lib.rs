@@ -31,6 +31,7 @@ mod budget;
 mod command_counts;
 mod connection;
 mod cursors;
+mod deadlines;
 mod directory;
 mod door;
 mod earlier_releases;

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use onetrip_commands::published::{self, Publication, Published};
 use onetrip_commands::{Command, Reply, ScanPage};
 use onetrip_driver::{COMMAND_OVERHEAD_BYTES, Pending, charged_bytes};
-use onetrip_driver::{Completion, Error, Outcome, Path, Recipient, Sent};
+use onetrip_driver::{Completion, Error, Outcome, Path, Recipient, Sent, Uptime};
 use onetrip_pacing::Wait;
 use onetrip_protocol::prefetch::{prefetch, prefetch_at, prefetch_value};
 use onetrip_services::{Handover, Sender, TopicKind};
@@ -64,7 +64,7 @@ pub enum Purpose {
     /// It is one of those messages, with its place, and whether it ends its batch.
     PublishInTurn(Box<Publication>, usize, bool),
     /// It answers a BATCH that was sent after that time. The messages behind it are this sender's.
-    From(Sender, onetrip_driver::Uptime),
+    From(Sender, Uptime),
 }
 
 /// Ends the wait of [`Replies::expect_signal`].
@@ -145,6 +145,8 @@ struct Slot {
     is_unwanted: bool,
     /// When its outcome came, if it is timed.
     arrived: Option<Instant>,
+    /// Set from when its command is sent [late](crate::deadlines::Standing) until its outcome.
+    due: Option<Uptime>,
 }
 
 impl Slot {
@@ -154,7 +156,7 @@ impl Slot {
 
     fn fail(&mut self, why: &'static str) {
         let error = if self.may_write { Error::Unknown(why) } else { Error::TryAgain(why) };
-        self.state = State::Arrived(Err(error));
+        (self.state, self.due) = (State::Arrived(Err(error)), None);
     }
 }
 
@@ -337,6 +339,7 @@ impl Replies {
             read: None,
             is_unwanted: false,
             arrived: None,
+            due: None,
         })
     }
 
@@ -350,7 +353,8 @@ impl Replies {
         for (ticket, outcome) in arrived.into_iter().filter(|it| it.0 >= self.first_awaited) {
             outcome.iter().for_each(|completion| prefetch(&completion.reply));
             let slot = &mut self.slots[(ticket - self.first_ticket) as usize];
-            slot.arrived = ticket.is_multiple_of(TIMED_EVERY).then(Instant::now);
+            (slot.arrived, slot.due) =
+                (ticket.is_multiple_of(TIMED_EVERY).then(Instant::now), None);
             let bytes = outcome.as_ref().map_or(0, |completion| completion.reply.len());
             if outcome.is_ok() {
                 self.usual_bytes = (7 * self.usual_bytes + bytes) / 8;
@@ -379,6 +383,33 @@ impl Replies {
         }
         (self.expected_bytes, self.dropping) = (0, Dropping::default());
         self.first_awaited = self.first_ticket + self.slots.len() as u64;
+    }
+
+    pub fn set_due(&mut self, ticket: u64, due: Uptime) {
+        self.slots[(ticket - self.first_ticket) as usize].due = Some(due);
+    }
+
+    /// That of the next reply's command, and whether it may write.
+    pub fn next_due(&self) -> Option<(Uptime, bool)> {
+        self.slots.front().and_then(|slot| Some((slot.due?, slot.may_write)))
+    }
+
+    /// Fails that command. Its ticket must not be used for another.
+    pub fn give_up_next(&mut self, why: &'static str) {
+        let slot = &mut self.slots[0];
+        let State::UnderWay { expected_bytes } = slot.state else { unreachable!("it was due") };
+        self.expected_bytes -= expected_bytes;
+        self.dropping.count -= usize::from(std::mem::take(&mut slot.is_unwanted));
+        // It must not be read again, or its first outcome would pass for that.
+        self.bytes -= slot.read.take().as_ref().map_or(0, KeptRead::bytes);
+        slot.fail(why);
+        self.first_awaited = self.first_ticket + 1;
+    }
+
+    /// Whether the newest reply has at least this ticket, is the gateway's own, and no refusal.
+    pub fn has_own_answer_from(&self, ticket: u64) -> bool {
+        let is_answer = |slot: &Slot| matches!(&slot.state, State::Made(it) if !invites_repeat(it));
+        self.next_ticket() > ticket && self.slots.back().is_some_and(is_answer)
     }
 
     /// Whether the reply that is to be popped next has come from a shard.

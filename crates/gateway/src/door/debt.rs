@@ -125,7 +125,7 @@ impl Debt {
                 self.passes == 0
             }
             Patience::Repeat(_) => !self.lasts(now),
-            Patience::Until(_) | Patience::Endless => false,
+            Patience::Full => false,
         };
         if is_surge {
             self.note_surge(now);
@@ -134,7 +134,7 @@ impl Debt {
         let turn = (self.booked_until.max(now) + RETURNS_APART).min(now + longest);
         let fitting = REFUSALS.iter().rfind(|(least, _)| now + *least <= turn);
         let &(least, text) = fitting.unwrap_or(&REFUSALS[0]);
-        if !matches!(patience, Patience::Until(_)) {
+        if !matches!(patience, Patience::Full) {
             self.booked_until = turn;
             self.ends = self.ends.max(now + 2 * least + OUTLASTS);
         }

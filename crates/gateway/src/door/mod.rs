@@ -76,8 +76,7 @@ pub enum Patience {
     /// commands behind it.
     Repeat(Uptime),
     /// Its client may not repeat it, so it waits for as long as it could still be run.
-    Until(Uptime),
-    Endless,
+    Full,
 }
 
 /// A command at the door.
@@ -87,6 +86,8 @@ pub struct Ask {
     pub stream: StreamId,
     pub need: Need,
     pub patience: Patience,
+    /// It waits no longer than this, whatever its patience. See [`crate::deadlines`].
+    pub last_chance: Uptime,
     pub user: UserId,
     /// Its place in the queue, if it has waited there already.
     pub rank: Option<Rank>,

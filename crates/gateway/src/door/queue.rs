@@ -191,7 +191,7 @@ impl Queue {
         }
         let is_late = |ask: &Ask| match ask.patience {
             Patience::Since(since) | Patience::Repeat(since) => Debt::is_late(since, time.now),
-            Patience::Until(_) | Patience::Endless => false,
+            Patience::Full => false,
         };
         let late = self.waiters.iter().filter(|it| is_late(&it.1)).take(CROWD);
         if late.clone().count() == CROWD {
@@ -233,9 +233,9 @@ fn cost_of_place(
 }
 
 fn is_overdue(ask: &Ask, debt: &Debt, time: Time) -> bool {
-    match ask.patience {
+    let is_stale = match ask.patience {
         Patience::Since(since) | Patience::Repeat(since) => debt.is_stale(since, time),
-        Patience::Until(end) => time.now >= end,
-        Patience::Endless => false,
-    }
+        Patience::Full => false,
+    };
+    is_stale || time.now >= ask.last_chance
 }

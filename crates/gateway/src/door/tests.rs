@@ -66,6 +66,7 @@ impl Stage {
             stream: StreamId(0),
             need: Need::Write,
             patience: Patience::Since(self.time.now),
+            last_chance: self.time.now + Duration::from_secs(7),
             user: UserId::NODE,
             rank: None,
             has_turn: false,
@@ -286,8 +287,7 @@ fn a_prompt_connection_passes_a_crowd_whose_commands_are_costly() {
 #[test]
 fn a_load_waits_through_a_debt_until_its_last_chance_and_begins_none() {
     let mut stage = Stage::in_debt();
-    let patience = Patience::Until(stage.time.now + Duration::from_secs(7));
-    let load = Ask { need: Need::Spare, patience, ..stage.write() };
+    let load = Ask { need: Need::Spare, patience: Patience::Full, ..stage.write() };
     stage.room.set(Room::Some);
     let mut call = stage.queue_up(load);
     stage.wait_ms(1_000);

@@ -18,9 +18,6 @@ use onetrip_protocol::codec;
 
 use super::{Purpose, Replies, Slot, State};
 
-/// A read keeps its command only behind so many others, which spares most connections the copy, or
-/// once its connection's replies are long.
-const LEAST_DEPTH: usize = 4;
 /// It is not worth reading again for a shorter reply.
 const LONG_REPLY_BYTES: usize = 1 << 10;
 
@@ -105,9 +102,7 @@ impl Replies {
     /// Says that the command of this ticket changes nothing, so that it may be sent again.
     pub fn note_read(&mut self, ticket: u64, command: &Command) {
         let index = (ticket - self.first_ticket) as usize;
-        if index >= LEAST_DEPTH || self.usual_bytes > LONG_REPLY_BYTES {
-            self.bytes += self.slots[index].read.insert(KeptRead::of(command)).bytes();
-        }
+        self.bytes += self.slots[index].read.insert(KeptRead::of(command)).bytes();
     }
 
     /// Whether any read waits to be sent again. No later command may begin meanwhile.

@@ -75,8 +75,10 @@ impl Session {
         loop {
             self.send_unsent();
             self.send_held();
+            self.give_up_if_due(cx);
             self.write_invalidations(may_get_data, output);
-            let is_withheld = !may_get_data && self.replies.is_next_of_shard();
+            let is_of_shard = self.replies.is_next_of_shard();
+            let is_withheld = !may_get_data && is_of_shard;
             if is_withheld && self.await_lease(cx) || self.await_subscribers(cx) {
                 return;
             }
@@ -174,6 +176,8 @@ impl Session {
             }
             if answer.as_ref().is_some_and(invites_repeat) {
                 self.planner.note_failure(ticket);
+            } else if is_of_shard {
+                self.note_served();
             }
             if let Some(batch) = &mut self.batch {
                 batch.note_reply(answer.as_ref());

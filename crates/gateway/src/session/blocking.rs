@@ -32,6 +32,8 @@ pub(super) struct Popping {
     read: Option<ReadOfBatch>,
     /// Those of a read of streams.
     read_keys: Vec<Key>,
+    /// Set once it has had an answer that is no refusal.
+    pub answered_at: Option<Uptime>,
 }
 
 /// What a connection keeps for the repeat of a batch's read of streams.
@@ -166,6 +168,7 @@ impl Session {
                 PopEvent::Asks(_) => {}
                 PopEvent::Ends(answer, handover) => {
                     (popping.is_under_way, popping.ending, popping.permit) = (false, None, None);
+                    popping.answered_at = answer.is_ok().then_some(session.now);
                     return session.answer_pop(answer.unwrap_or_else(Reply::from), handover);
                 }
             }

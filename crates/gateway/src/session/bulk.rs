@@ -82,6 +82,7 @@ impl Session {
     pub fn note_turn(&mut self, received_bytes: u64) {
         if !std::mem::replace(&mut self.bulk.is_busy, true) {
             self.bulk.woke = Some((self.now, received_bytes));
+            self.note_served();
         }
     }
 

@@ -19,12 +19,12 @@ mod cluster;
 mod describe;
 mod first_write;
 mod functions;
+mod giving_up;
 mod groups;
 mod handshake;
 mod info;
 mod inspecting;
 mod kept;
-mod last_chance;
 mod loads;
 mod long_replies;
 mod missing_code;
@@ -99,8 +99,12 @@ impl Session {
             let Poll::Ready(continuation) = suspended.work.as_mut().poll(cx) else { return };
             self.suspended = None;
             self.now = Uptime::now();
-            let handled = continuation(self);
+            let (ticket, handled) = (self.replies.next_ticket(), continuation(self));
             self.finish(handled);
+            // Some commands may take long, and the reads behind them have not waited in vain.
+            if self.replies.has_own_answer_from(ticket) {
+                self.note_served();
+            }
         }
     }
 
@@ -473,6 +477,9 @@ impl Session {
         }
         if !self.shared.client.version().has(Version::V0_7) {
             op.refusal_until_upgraded().map_or(Ok(()), Err)?;
+        }
+        if once.is_none() {
+            self.count_from_last_pop(&op);
         }
         // A MULTI is never cut short: it would be refused with EXECABORT, which does not invite a
         // repeat. Nor is a batch's message refused, which its repeat might not publish.

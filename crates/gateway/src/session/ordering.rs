@@ -11,6 +11,7 @@ use super::batch::BATCH_HAS_FAILED;
 use super::loads::Loads;
 use super::stale_reads::Tolerance;
 use super::state::Session;
+use crate::deadlines::Timed;
 use crate::guards::Guards;
 use crate::order::{Planned, Run, Traits};
 use crate::replies::invites_repeat;
@@ -34,6 +35,7 @@ const ALIKE_IN_BOTH_ORDERS: [&str; 10] = [
 pub(super) struct Outgoing {
     pub command: Command,
     pub sent: Result<Sent, Error>,
+    pub timed: Option<Timed>,
     pub recipient: Arc<dyn Recipient>,
     pub ticket: u64,
     pub is_ordered: bool,
@@ -59,12 +61,13 @@ impl Planned for Outgoing {
 impl Outgoing {
     pub fn new(
         command: Command,
-        sent: Result<Sent, Error>,
+        (sent, timed): (Result<Sent, Error>, Option<Timed>),
         (recipient, ticket): (Arc<dyn Recipient>, u64),
     ) -> Outgoing {
         Outgoing {
             command,
             sent,
+            timed,
             recipient,
             ticket,
             is_ordered: false,
@@ -241,7 +244,8 @@ impl Session {
         match run {
             Run::ByTag(it) => self.send_by_tag(it),
             Run::Refused(run) => run.iter().for_each(|it| it.refuse(BATCH_HAS_FAILED)),
-            Run::Chain(chain) => {
+            Run::Chain(mut chain) => {
+                chain.iter_mut().for_each(|(it, _)| self.hold_to_deadline(it));
                 let Some(chain) = self.unless_read_nearby(chain) else { return };
                 self.note_chain(chain.len());
                 let stream = self.stream();
@@ -250,7 +254,8 @@ impl Session {
         }
     }
 
-    fn send_by_tag(&mut self, it: Outgoing) {
+    fn send_by_tag(&mut self, mut it: Outgoing) {
+        self.hold_to_deadline(&mut it);
         match (it.known_reply(), it.sent.clone()) {
             (Some(reply), _) => it.answer(&reply),
             (_, Err(refusal)) => it.refuse(refusal),

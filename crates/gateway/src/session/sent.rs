@@ -29,6 +29,10 @@ impl SendTimes {
         SendTimes { zero: Uptime::now(), arrived_after: None, sent_after: None }
     }
 
+    pub fn is_claimed(&self) -> bool {
+        self.sent_after.is_some()
+    }
+
     /// Later commands count from their arrival again. The clock runs on.
     pub fn forget_sent(&mut self) {
         self.sent_after = None;

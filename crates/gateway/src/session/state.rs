@@ -1,6 +1,7 @@
 //! A connection's state between commands, and the ways in which any command can be answered.
 
 use std::net::SocketAddr;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use onetrip_protocol::deadline;
 use onetrip_protocol::prefetch::prefetch_value;
 use onetrip_transport::{Access, BoxFuture};
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::Sleep;
 
 use super::admission::{Lapse, OUT_OF_TOUCH};
 use super::batch::Batch;
@@ -30,6 +32,7 @@ use super::waiting::Doorway;
 use super::watching::WatchLoop;
 use crate::budget::Account;
 use crate::command_counts::{CommandNumber, ThreadCounts};
+use crate::deadlines::Deadlines;
 use crate::limiters::Limiters;
 use crate::order::Planner;
 use crate::replies::{Purpose, Replies};
@@ -127,6 +130,9 @@ pub struct Session {
     /// Its connection has ended, so its replies go nowhere.
     pub(super) is_detached: bool,
     pub(super) doorway: Doorway,
+    pub(super) deadlines: Deadlines,
+    /// Set from the first command that is sent late.
+    pub(super) give_up_timer: Option<Pin<Box<Sleep>>>,
     pub(super) send_times: SendTimes,
     /// The command that is being handled arrived after this, and was sent after it too if its
     /// client says when. `None` if nobody can tell.
@@ -181,6 +187,8 @@ impl Session {
             closing: false,
             is_detached: false,
             doorway: Doorway::new(limiters.door.clone()),
+            deadlines: Deadlines::new(Uptime::now()),
+            give_up_timer: None,
             send_times: SendTimes::new(),
             arrived_after: None,
             now: Uptime::now(),
@@ -300,7 +308,8 @@ impl Session {
         (recipient, ticket): (Arc<dyn Recipient>, u64),
     ) {
         let sent = self.time_of_sending(command.read_only).map(|sent| sent.until(latest_deadline));
-        let outgoing = Outgoing::new(command, sent, (recipient, ticket));
+        let timed = self.timed(!command.read_only);
+        let outgoing = Outgoing::new(command, (sent, timed), (recipient, ticket));
         if let Err(refusal) = self.check_token_of(&outgoing.command) {
             return outgoing.answer(&refusal);
         }

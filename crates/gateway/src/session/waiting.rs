@@ -10,7 +10,6 @@ use onetrip_commands::{Once, Op, Reply};
 use onetrip_driver::{Error, Need, Uptime};
 use tokio::sync::oneshot;
 
-use super::last_chance::LastChance;
 use super::state::{Handled, Session};
 use crate::door::{Ask, Door, Patience, Rank, Verdict};
 
@@ -37,7 +36,8 @@ pub(super) struct Doorway {
     timed: Option<(u64, Uptime)>,
     /// The last of those was answered in [`PROMPT_WITHIN`].
     was_prompt: bool,
-    last_chance: LastChance,
+    /// To drop it is to have the command that waits ask again.
+    interruption: Option<oneshot::Sender<()>>,
 }
 
 impl Doorway {
@@ -47,7 +47,7 @@ impl Doorway {
             has_overdrawn: false,
             timed: None,
             was_prompt: false,
-            last_chance: LastChance::default(),
+            interruption: None,
             is_waiting: false,
             rank: None,
             was_refused: false,
@@ -80,6 +80,13 @@ impl Session {
 
     pub fn is_at_door(&self) -> bool {
         self.doorway.is_waiting && self.suspended.as_ref().is_some_and(|it| !it.behind_earlier)
+    }
+
+    /// Its input has ended behind a command at the door. A loader still wants its replies.
+    pub fn note_hang_up(&mut self) {
+        if !self.is_bulk_load() && self.deadlines.note_hang_up() {
+            self.doorway.interruption = None;
+        }
     }
 
     /// Whether its last command on data was refused for load.
@@ -137,7 +144,11 @@ impl Session {
             }
             Verdict::Refuse(refusal) => {
                 let is_load = self.is_bulk_load() && self.is_patient();
-                self.doorway.last_chance.note_refusal(self.now, is_load);
+                self.deadlines.note_refusal(
+                    is_load,
+                    self.now,
+                    self.shared.client.request_timeout(),
+                );
                 self.doorway.was_refused = true;
                 match &mut self.batch {
                     Some(batch) => batch.entry = Entry::Refused(refusal.clone()),
@@ -154,7 +165,12 @@ impl Session {
         call: oneshot::Receiver<()>,
         then: impl FnOnce(&mut Session) -> Handled + Send + 'static,
     ) -> Handled {
-        self.after(call, |session, _| {
+        let (interruption, interrupted) = oneshot::channel();
+        self.doorway.interruption = Some(interruption);
+        let wait = async {
+            tokio::select! { biased; _ = call => {} _ = interrupted => {} }
+        };
+        self.after(wait, |session, ()| {
             session.has_lease &= session.has_right_at(session.now);
             (session.doorway.turn_left, session.doorway.is_beyond_share) = (TURN_COMMANDS, false);
             then(session)
@@ -187,8 +203,7 @@ impl Session {
                 Patience::Repeat(since)
             }
             true => Patience::Since(since),
-            false if writes => Patience::Until(self.last_chance()),
-            false => Patience::Endless,
+            false => Patience::Full,
         };
         let has_turn = self.doorway.turn_left > 0 || has_begun;
         let user = self.user();
@@ -200,6 +215,7 @@ impl Session {
             stream,
             need,
             patience,
+            last_chance: self.last_chance(writes),
             user,
             rank,
             has_turn,
@@ -220,8 +236,8 @@ impl Session {
         }
     }
 
-    fn last_chance(&self) -> Uptime {
+    fn last_chance(&self, writes: bool) -> Uptime {
         let timeout = self.shared.client.request_timeout();
-        self.doorway.last_chance.at(self.now, self.arrived_after, timeout)
+        self.timed(writes).map_or(self.now, |it| self.deadlines.last_chance(it, self.now, timeout))
     }
 }

@@ -26,6 +26,7 @@ mod security;
 mod slots;
 #[path = "../common/starvation.rs"]
 mod starvation;
+mod waiting;
 mod watch_turns;
 mod wire;
 
