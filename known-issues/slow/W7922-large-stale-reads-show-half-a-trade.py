@@ -1,4 +1,4 @@
-"""After READONLY, two reads of untagged keys that arrive together show half of a trade, if the values are large."""
+"""After READONLY, reads of untagged keys that arrive together show half of a trade, if too large for a block."""
 
 import os
 import threading
@@ -7,18 +7,19 @@ import time
 import lab
 
 SIZE, torn, seen, is_over = 100 if lab.CONTROL else int(os.environ.get("SIZE", 600_000)), [], 0, threading.Event()
+KEYS = [f"player{number}" for number in range(10)]
 TRADE = "for _, key in ipairs(KEYS) do redis.call('SETRANGE', key, 0, ARGV[1]) end"
 with lab.Lab(
     "half", memory_mb=512, workers=1, io_threads=1, shards=int(os.environ.get("SHARDS", 8)), leader_regions="us-east"
 ) as c:
-    for key in ("ana", "ben"):
+    for key in KEYS:
         c.ask(0, "SET", key, b"0" * 8 + b"x" * SIZE)
 
     def trade():
         conn, n = c.conn(0), 0
         while not is_over.is_set():
             n += 1
-            conn("EVAL", TRADE, 2, "ana", "ben", f"{n:08}")
+            conn("EVAL", TRADE, 2, KEYS[0], KEYS[-1], f"{n:08}")
             time.sleep(0.1)
 
     conn = c.conn(2)
@@ -28,14 +29,14 @@ with lab.Lab(
     threading.Thread(target=trade, daemon=True).start()
     end = time.time() + 12
     while time.time() < end:
-        replies = conn.pipeline([("GET", "ana"), ("GET", "ben")])
-        time.sleep(0.02)  # One write to the socket, of 44 bytes.
+        replies = conn.pipeline([("GET", key) for key in KEYS])
+        time.sleep(0.02)
         if any(isinstance(it, lab.Err) for it in replies):
             continue
         seen += 1
-        if replies[0][:8] != replies[1][:8]:
-            torn.append([int(it[:8]) for it in replies])
+        if replies[0][:8] != replies[-1][:8]:
+            torn.append([int(it[:8]) for it in (replies[0], replies[-1])])
     is_over.set()
     if not seen:
         lab.not_set_up("nothing was read")
-    lab.verdict(torn, f"{len(torn)} of {seen} pairs showed half a trade: {torn[:4]}")
+    lab.verdict(torn, f"{len(torn)} of {seen} pipelines showed half a trade: {torn[:4]}")

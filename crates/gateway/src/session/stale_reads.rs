@@ -6,7 +6,8 @@
 //! first sent again in the stream, so that it cannot see a later write.
 //!
 //! An [ordered](crate::order) command counts as having every tag. A chain of reads is answered as
-//! of one instant, so that none of them sees an earlier state than the one before it.
+//! of one instant, so that none of them sees an earlier state than the one before it. If the region
+//! cannot do that, the leaders get it as one block, since they run a chain in several steps.
 
 use std::collections::{HashMap, VecDeque};
 use std::hash::BuildHasher;
@@ -14,8 +15,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_commands::{Command, Reply, is_option, parse_integer, transaction};
-use onetrip_driver::{Completion, Path, Recipient, Sent, Uptime};
+use onetrip_commands::restore::RESTORING;
+use onetrip_commands::{Command, Reply, is_option, joined, parse_integer, transaction};
+use onetrip_driver::{Client, Completion, Error, Outcome, Path, Recipient, Sent, StreamId, Uptime};
 use parking_lot::Mutex;
 
 use super::batch::Batch;
@@ -239,17 +241,36 @@ impl Session {
             return Some(chain);
         };
         let (reads, intake) = (self.shared.services.stale_reads.clone(), self.intake.clone());
-        let stream = self.stream();
+        let (stream, client) = (self.stream(), self.client_of_user());
         self.replies.thread().spawn(async move {
             let commands = chain.iter().map(|(it, _)| it.command.clone()).collect();
-            let Some(replies) = reads.read(commands, max_age, since).await else {
-                submit_chain(&intake, stream, chain);
-                return;
+            let outcomes = match reads.read(commands, max_age, since).await {
+                Some(replies) => Some(completions(replies, Path::Fast)),
+                None => read_as_block(&client, stream, &chain).await,
             };
-            for ((it, _), reply) in chain.into_iter().zip(replies) {
-                it.recipient.complete(it.ticket, Ok(Completion { reply, path: Path::Fast }));
+            let Some(outcomes) = outcomes else { return submit_chain(&intake, stream, chain) };
+            for ((it, _), outcome) in chain.into_iter().zip(outcomes) {
+                it.recipient.complete(it.ticket, outcome);
             }
         });
         None
     }
+}
+
+/// `None` if they cannot be one block, as for its limits, or if one has a tag that is closed.
+async fn read_as_block(
+    client: &Client,
+    stream: StreamId,
+    chain: &[(Outgoing, bool)],
+) -> Option<Vec<Outcome>> {
+    let (block, parts) = joined::join_any(chain.iter().map(|(it, _)| &it.command))?;
+    match client.submit_on_at(stream, block, chain[0].0.sent.clone().ok()?).await {
+        Ok(Completion { reply, path }) => Some(completions(parts.of(&reply)?, path)),
+        Err(Error::TryAgain(RESTORING)) => None,
+        Err(error) => Some(vec![Err(error); chain.len()]),
+    }
+}
+
+fn completions(replies: Vec<Bytes>, path: Path) -> Vec<Outcome> {
+    replies.into_iter().map(|reply| Ok(Completion { reply, path })).collect()
 }

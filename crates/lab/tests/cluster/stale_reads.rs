@@ -1,5 +1,6 @@
 //! Reads after `READONLY ms`.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -162,4 +163,43 @@ fn no_stale_read_shows_half_a_trade() {
         is_done.store(true, Relaxed);
     });
     wait_for_local_answer(client, "MGET a b c d", r#"["0", "0", "0", "0"]"#);
+}
+
+/// The replies are too much for one step, in the region and at the leaders.
+#[test]
+fn large_reads_that_arrive_together_show_one_instant() {
+    const TRADE: &str = "for _,key in ipairs(KEYS) do redis.call('SETRANGE',key,0,ARGV[1]) end";
+    const READS: [&str; 6] = ["GET a", "GET b", "MULTI", "GET c", "EXEC", "GET a"];
+    let cluster = TestCluster::on("single-node");
+    let node = &cluster.names()[0];
+    for key in ["a", "b", "c"] {
+        cluster.insist(node, &["SET", key, &"0".repeat(600_000)]);
+    }
+    let audit = || {
+        let (client, mut instants) = (&mut reader(&cluster, node, 1), BTreeSet::new());
+        while instants.len() < 10 {
+            eventually("the reads are answered, and show a new trade", || {
+                READS.iter().for_each(|line| client.send(&Vec::from_iter(line.split(' '))));
+                let replies = READS.map(|_| client.receive().unwrap());
+                let number = |at: usize| {
+                    let value = if let Value::Array(items) = &replies[at] {
+                        &items[0]
+                    } else {
+                        &replies[at]
+                    };
+                    Some(String::from_utf8_lossy(value.bytes()?.get(..8)?).into_owned())
+                };
+                let numbers = [number(0)?, number(1)?, number(4)?, number(5)?];
+                assert!(numbers.iter().all(|it| *it == numbers[0]), "{numbers:?}");
+                instants.insert(numbers).then_some(())
+            });
+        }
+    };
+    thread::scope(|scope| {
+        let audit = scope.spawn(audit);
+        let trader = &mut cluster.client(node);
+        for number in (1..).take_while(|_| !audit.is_finished()) {
+            trader.call(&["EVAL", TRADE, "3", "a", "b", "c", &format!("{number:08}")]).unwrap();
+        }
+    });
 }
