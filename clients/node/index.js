@@ -42,7 +42,7 @@ class Redis extends PlainRedis {
    * It stays when the application closes one with all answered, whose last messages may be on their way.
    */
   #sender = { id: randomInt(2 ** 48 - 1), epoch: 0, nextEpoch: 0 };
-  /** @type {string[][]} The arguments of the application's own CLIENT ORDER, if any. */
+  /** @type {string[][]} The arguments of the CLIENT ORDER that has fixed this client's order, if any. */
   #ownOrder = [];
 
   /** @param {any[]} args */
@@ -142,7 +142,8 @@ class Redis extends PlainRedis {
     const ask = (/** @type {Command} */ question) =>
       this.#write(Object.assign(new Command("client"), { toWritable: () => question.toWritable(stream) }));
     this.#sender.epoch = this.#sender.nextEpoch++;
-    const settings = [["from", this.#sender.id, this.#sender.epoch], ...this.#ownOrder, ["order"]];
+    const mayGoByTag = this.#ownOrder.every(([, order]) => order.toLowerCase() === "tag");
+    const settings = [["from", this.#sender.id, this.#sender.epoch], ...this.#ownOrder, ...(mayGoByTag ? [["order"]] : [])];
     const questions = [new Command("sent"), ...settings.map((words) => new Command("client", words))];
     // An earlier release refuses them.
     const answers = await Promise.allSettled(questions.map(ask));
@@ -247,6 +248,7 @@ class Redis extends PlainRedis {
     const { stream } = this;
     if (stream !== this.#resettingStream) resetAtClose((this.#resettingStream = stream), () => this.#needsReset());
     stream.cork();
+    if (isBare && this.condition?.protocol === 3) this.#fixOrder();
     const acceptance = isBare ? undefined : this.#write(new Command("batch", header));
     acceptance?.then((reply) => batch.noteAcceptance(reply), () => {});
     const replies = calls.map(({ name, command, bytes }) => {
@@ -269,6 +271,14 @@ class Redis extends PlainRedis {
     // This only ends the writing, so the other batches under way still get their replies.
     const mayLeave = stream === this.stream && this.#isWritable();
     if (mayLeave && outcomes.some(isOutOfTouch) && this.#wouldReconnect()) this.disconnect(true);
+  }
+
+  /** A node hangs up on a client that goes by an order which has ended, and a subscriber would miss messages. */
+  #fixOrder() {
+    if (this.#ownOrder.length > 0) return;
+    this.#ownOrder = [["order", "connection"]];
+    this.#lanes.ordersByTag = false;
+    this.#write(new Command("client", this.#ownOrder[0])).catch(() => {});
   }
 
   /** A strategy that gives no number ends the client for good. */

@@ -61,6 +61,9 @@ const own = {
       client.disconnect();
     }
   },
+  subscribe_beside_data(key) {
+    return store.on("message", (_, message) => heard.emit("message", message)).subscribe(key);
+  },
   subscriber_from_options(key) {
     return new Redis(store.options).on("message", (_, message) => heard.emit("message", message)).subscribe(key);
   },

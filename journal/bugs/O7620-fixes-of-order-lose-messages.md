@@ -22,10 +22,35 @@ refusal of their `BATCH` would not have helped subscribers.
 **Cost.** Messages may pass each other across a close, as in 0.6.0. The proxy parses the commands of watched blocks. It misses a
 library's third send if that gave up its second just as the last reply came.
 
-## What remains
+## A lost connection
 
-A connection that is lost, or closed with a call unanswered, still raises the epoch, since its node may be paused. If that node is
-well and farther from a subscriber than the next one, its last messages are dropped. The subscriber's node would have to hold a new
-epoch's messages until the old node's have come. The test is `known-issues/slow/O7620-lost-connection-drops-counted-messages.py`.
+A connection that is lost, or closed with a call unanswered, must raise the epoch, since its node may be paused. If that node was
+well and farther from a subscriber than the next one, its last messages were dropped although they had counted the subscriber.
 
-An ioredis subscriber that also sends commands on data, as RESP3 allows, still reconnects once when its order changes.
+**Fix.** The subscriber's node holds a new epoch's messages until each line that brings messages has answered a later ping, or has closed.
+A node queues a message before it answers its `PUBLISH`, so all that were answered before the move have come by then. Other publishers
+do not wait. The end of a subscription is confirmed behind what is held.
+
+| Option | Verdict |
+|---|---|
+| Name the old node in `CLIENT FROM` | Only that line would be waited for. But a client behind a load balancer may have had several, and it changes every package and a message. |
+| Number the messages, and wait for gaps | A node gets only those of its own channels, so gaps are usual. |
+| Give up on a line after 1.5 s of silence | It would shorten the worst wait, and drop what a link that heals still brings. |
+| **Wait for all lines** | It was chosen. It changes no format. |
+
+**Test.** `a_publisher_that_moves_nearer_to_a_subscriber_loses_no_message`, `a_new_epoch_waits_for_the_messages_of_earlier_ones` and
+`what_is_held_is_bounded`.
+
+**Cost.** The first messages after a move wait for a round trip to the farthest node, and for 0.25 s more if other publishers have just moved.
+If a node has just fallen silent, they wait until its line closes, which is 5 s after its last word. A node holds at most 32 MiB, and then
+lets the oldest go on, so that earlier ones can still be dropped. Other publishers' later messages pass held ones, even those of the same
+node. That order was never promised, but five of the packages' cases had relied on it for their last message. To keep it, all of a node's
+publishers would have to wait with the one that has moved.
+
+## A subscriber that also uses data
+
+Under RESP3, an ioredis subscriber lost its connection at its next command on data once its order had changed. **Fix.** It sets
+`CLIENT ORDER CONNECTION` as it subscribes, so no change concerns it. To have the node refuse without hanging up would leave the package
+of 0.6.0 refused for ever, since that asks only as it connects. **Test.** The packages' case
+`change_of_order_ends_no_subscribers_connection_that_also_uses_data`. **Cost.** That client's untagged keys keep the stricter order, even
+if its user has `--order tag`.

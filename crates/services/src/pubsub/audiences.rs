@@ -25,8 +25,8 @@ pub enum Membership {
 /// The subscribers of one topic.
 #[derive(Default)]
 pub struct Audience {
-    /// In the order of their connections' ids, each with the position in the backlog at which it
-    /// came, and the time.
+    /// In the order of their connections' ids, each with the [position](Arrival::position) at which
+    /// it came, and the time.
     pub here: Vec<(Arc<Mailbox>, u64, Uptime)>,
     /// By id, the positions at which some have begun to leave.
     leaving: BTreeMap<u64, u64>,
@@ -145,15 +145,15 @@ impl Audiences {
         self.by_kind.iter().flat_map(HashMap::values).flat_map(|it| &it.here).map(|it| &*it.0)
     }
 
-    /// Who gets the message at that position. This node's own go to just those that they counted.
+    /// Who gets the message. This node's own go to just those that they counted.
     ///
     /// Nobody gets one that was on its way before it came. A subscriber that a proxy has moved here
     /// may have had that already, or later ones.
     pub fn receivers<'a>(
         &'a self,
         arrival: &'a Arrival,
-        position: u64,
     ) -> impl Iterator<Item = (&'a Topic, &'a Mailbox)> {
+        let position = arrival.position;
         let audience = |topic: &'a Topic| Some((topic, self.of_kind(topic.kind).get(&topic.name)?));
         arrival.topics.iter().filter_map(audience).flat_map(move |(topic, audience)| {
             audience.here.iter().filter_map(move |(mailbox, came, since)| {

@@ -29,6 +29,8 @@ pub struct Arrival {
     /// Those that it matches.
     pub topics: Vec<Topic>,
     pub origin: Origin,
+    /// How many have come to this node before it.
+    pub position: u64,
     /// If it was published at another node, that was after this time.
     pub sent_after: Option<Uptime>,
     /// If it has a [`Sender`], that sent its command after this time.
@@ -50,21 +52,30 @@ impl Origin {
 }
 
 impl Arrival {
-    fn bytes(&self) -> u64 {
+    pub fn bytes(&self) -> u64 {
         (self.publication.bytes() + self.topics.capacity() * size_of::<Topic>()) as u64
+    }
+
+    #[cfg(test)]
+    pub fn of(payload: bytes::Bytes) -> Arrival {
+        let publication = Publication { is_sharded: false, channel: "news".into(), payload };
+        let (topics, position, sent_after, commanded_after) = Default::default();
+        let origin = Origin::Node(1);
+        Arrival { publication, topics, origin, position, sent_after, commanded_after }
     }
 }
 
-enum Item {
+pub enum Item {
     Message(Arrival),
+    /// It is made once all the messages ahead of it are in their mailboxes.
     Call(Box<dyn FnOnce() + Send>),
 }
 
-/// A message's position is the size of all that have come before it.
+/// A message's offset is the size of all that have come before it.
 #[derive(Default)]
 pub struct Backlog {
     items: VecDeque<Item>,
-    /// The position of the first message here, and that of the next to come.
+    /// The offset of the first message here, and that of the next to come.
     start: watch::Sender<u64>,
     end: u64,
     /// What the mailboxes have been given since their connections last emptied them.
@@ -72,38 +83,29 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    pub fn end(&self) -> u64 {
-        self.end
-    }
-
-    pub fn push(&mut self, arrival: Arrival) {
-        if !arrival.topics.is_empty() {
+    pub fn push(&mut self, item: Item) {
+        if let Item::Message(arrival) = &item {
             self.end += arrival.bytes();
-            self.items.push_back(Item::Message(arrival));
         }
-    }
-
-    /// Has `call` made once all the messages that have come are in their mailboxes.
-    pub fn push_call(&mut self, call: Box<dyn FnOnce() + Send>) {
-        self.items.push_back(Item::Call(call));
+        self.items.push_back(item);
     }
 
     /// Fills the mailboxes until they have enough. True if nothing is left.
     pub fn hand_out(&mut self, audiences: &Audiences) -> bool {
         let mut room_bytes = UNTAKEN_BYTES.saturating_sub(self.untaken_bytes.load(Relaxed));
-        let mut position = *self.start.borrow();
+        let mut offset = *self.start.borrow();
         while let Some(item) = self.items.pop_front_if(|_| room_bytes > 0) {
             match item {
                 Item::Call(call) => call(),
                 Item::Message(arrival) => {
-                    for (topic, mailbox) in audiences.receivers(&arrival, position) {
+                    for (topic, mailbox) in audiences.receivers(&arrival) {
                         room_bytes = room_bytes.saturating_sub(mailbox.push(topic, &arrival));
                     }
-                    position += arrival.bytes();
+                    offset += arrival.bytes();
                 }
             }
         }
-        self.start.send_if_modified(|start| std::mem::replace(start, position) != position);
+        self.start.send_if_modified(|start| std::mem::replace(start, offset) != offset);
         self.items.is_empty()
     }
 

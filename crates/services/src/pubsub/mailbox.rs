@@ -148,11 +148,7 @@ async fn a_mailbox_past_its_limit_keeps_nothing_and_stays_past_it() {
     let mailbox =
         Mailbox::new(1, onetrip_transport::IoPool::current().pick().clone(), Arc::default());
     let topic = Topic { kind: crate::TopicKind::Channel, name: "video".into() };
-    let (channel, payload) = (topic.name.clone(), vec![0; 1 << 20].into());
-    let publication = super::Publication { is_sharded: false, channel, payload };
-    let (topics, sent_after, commanded_after) = Default::default();
-    let arrival =
-        Arrival { publication, topics, origin: Origin::Node(1), sent_after, commanded_after };
+    let arrival = Arrival::of(vec![0; 1 << 20].into());
     (0..40).for_each(|_| _ = mailbox.push(&topic, &arrival));
     assert!(mailbox.pop(&Context::from_waker(Waker::noop()), |_| true).is_none());
     assert!(mailbox.held_bytes() > MAX_SUBSCRIBER_BYTES);

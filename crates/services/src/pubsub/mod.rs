@@ -30,7 +30,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use self::audiences::{Audience, Audiences, Membership};
-use self::backlog::{Arrival, Backlog, Origin};
+use self::backlog::{Arrival, Backlog, Item, Origin};
 use self::farewell::Farewells;
 pub use self::mailbox::{Delivery, MAX_SUBSCRIBER_BYTES, Mailbox};
 use self::senders::Senders;
@@ -45,6 +45,8 @@ const TICK: Duration = Duration::from_millis(100);
 const LONGEST_SYNC: Duration = Duration::from_secs(3);
 /// A task that has spent this long on messages lets its thread do other work.
 pub const PUBLISHING_TURN: Duration = Duration::from_millis(5);
+/// The time in a ping is rounded down by up to this much.
+const PING_PRECISION: Duration = Duration::from_micros(1);
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(2);
 
 /// A node's subscriptions and publications.
@@ -71,6 +73,8 @@ struct State {
     /// By origin, its boot id and the number of its last envelope that was delivered here.
     last_delivered: BTreeMap<NodeId, (u64, u64)>,
     senders: Senders,
+    /// The position of the next message for this node's subscribers.
+    next_position: u64,
 }
 
 /// A line on which we tell our interests.
@@ -133,7 +137,7 @@ impl PubSub {
         let state = &mut *self.state.lock();
         // A message that counts a new subscriber follows the answer to this ping, and so is known
         // to be later than `since`.
-        let since = Uptime::now() - Duration::from_micros(1);
+        let since = Uptime::now() - PING_PRECISION;
         state.informed.values().filter(|_| to == Membership::In).for_each(|it| it.line.ping());
         topics.iter().for_each(|topic| state.set_member(topic, mailbox, to, since));
         state.last_sync += 1;
@@ -170,16 +174,15 @@ impl PubSub {
         }
         state.last_published += 1;
         let number = state.last_published;
-        if sender.is_none_or(|sender| state.senders.admit(sender)) {
-            let (publication, origin) = (publication.clone(), Origin::of(own.node, sender));
-            state.backlog.push(Arrival {
-                publication,
-                topics,
-                origin,
-                sent_after: None,
-                commanded_after,
-            });
-        }
+        let arrival = Arrival {
+            publication: publication.clone(),
+            topics,
+            origin: Origin::of(own.node, sender),
+            position: state.next_position,
+            sent_after: None,
+            commanded_after,
+        };
+        state.take_in(arrival, sender);
         state.pass_on(Envelope { origin: (own.node, own.boot), number, to, publication }, from);
         self.hand_out(state);
         receivers
@@ -192,7 +195,7 @@ impl PubSub {
     }
 
     fn hand_out(&self, state: &mut State) {
-        if !state.backlog.hand_out(&state.audiences) {
+        if !state.backlog.hand_out(&state.audiences) || state.senders.holds_any() {
             self.has_backlog.notify_one();
         }
     }
@@ -201,7 +204,10 @@ impl PubSub {
         loop {
             self.has_backlog.notified().await;
             sleep(LOOK_FOR_ROOM_EVERY).await;
-            self.hand_out(&mut self.state.lock());
+            let state = &mut *self.state.lock();
+            let released = state.senders.release(state.heard_until());
+            released.into_iter().for_each(|item| state.backlog.push(item));
+            self.hand_out(state);
         }
     }
 
@@ -313,12 +319,12 @@ impl PubSub {
             (join.then)();
         }
         // However slow a line is, it may have messages that have counted those who are leaving.
-        let established = state.informed.values().filter(|it| it.line.is_established());
-        let drained = established.map(|it| it.synced).min().unwrap_or(u64::MAX);
+        let drained = state.established().map(|it| it.synced).min().unwrap_or(u64::MAX);
         while let Some(leave) =
             state.leaves.pop_front_if(|leave| leave.number <= drained && is_due(leave))
         {
-            state.backlog.push_call(leave.then);
+            let call = state.senders.pass_behind(Item::Call(leave.then));
+            call.into_iter().for_each(|call| state.backlog.push(call));
         }
         self.hand_out(state);
     }
@@ -369,23 +375,17 @@ impl PubSub {
         let state = &mut *self.state.lock();
         let Envelope { origin: (origin, boot), number, ref to, ref publication } = envelope;
         let last = state.last_delivered.entry(origin).or_default();
-        if to.contains(&self.node.identity.node)
-            && (last.0 != boot || last.1 < number)
-            && sender.is_none_or(|sender| state.senders.admit(sender))
-        {
+        if to.contains(&self.node.identity.node) && (last.0 != boot || last.1 < number) {
             *last = (boot, number);
             let wanted = state.audiences.of(publication).filter(|(_, it)| !it.here.is_empty());
             let (topics, origin) =
                 (wanted.map(|(topic, _)| topic).collect(), Origin::of(origin, sender));
             let (publication, sent_after) = (publication.clone(), Some(line.heard_until()));
             let commanded_after = sent_after.zip(age).map(|(at, age)| at - age);
-            state.backlog.push(Arrival {
-                publication,
-                topics,
-                origin,
-                sent_after,
-                commanded_after,
-            });
+            let position = state.next_position;
+            let arrival =
+                Arrival { publication, topics, origin, position, sent_after, commanded_after };
+            state.take_in(arrival, sender);
             self.hand_out(state);
         }
         state.backlog.wait_for_room()
@@ -393,8 +393,35 @@ impl PubSub {
 }
 
 impl State {
+    /// The lines that may have messages on their way.
+    fn established(&self) -> impl Iterator<Item = &Informed> {
+        self.informed.values().filter(|it| it.line.is_established())
+    }
+
+    /// All messages that were sent before this time have come, or are lost with their line.
+    fn heard_until(&self) -> Uptime {
+        self.established().map(|it| it.line.heard_until()).min().unwrap_or_else(Uptime::now)
+    }
+
+    fn take_in(&mut self, arrival: Arrival, sender: Option<Sender>) {
+        if arrival.topics.is_empty() {
+            return;
+        }
+        self.next_position += 1;
+        let held_any = self.senders.holds_any();
+        let admitted = match sender {
+            Some(sender) => self.senders.admit(sender, arrival, Uptime::now() - PING_PRECISION),
+            None => Some(arrival),
+        };
+        admitted.into_iter().for_each(|arrival| self.backlog.push(Item::Message(arrival)));
+        // When many publishers move at once, the regular pings must do for the others.
+        if !held_any && self.senders.holds_any() {
+            self.established().for_each(|it| it.line.ping());
+        }
+    }
+
     fn set_member(&mut self, topic: &Topic, mailbox: &Arc<Mailbox>, to: Membership, since: Uptime) {
-        let count = self.audiences.set_member(topic, mailbox, to, (self.backlog.end(), since));
+        let count = self.audiences.set_member(topic, mailbox, to, (self.next_position, since));
         let interest = Message::Interest(topic.clone(), count);
         self.informed.values().for_each(|informed| informed.line.send(&interest));
     }
