@@ -13,13 +13,14 @@ use onetrip_commands::is_option;
 use onetrip_commands::limits::REQUEST_BYTES;
 use onetrip_gateway::{Parsed, Parser, RequestLimit};
 use onetrip_repeats::{Event, Reading, View};
+use onetrip_transport::wait_before_hang_up;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
-use crate::abandoned::Fate;
+use crate::abandoned::{Fate, KEPT_FOR};
 use crate::gathering::{Gathering, Piece};
-use crate::pauses::Reader;
+use crate::pauses::{Pause, Reader};
 use crate::replies::error;
 use crate::session::Session;
 use crate::{Phase, Proxy};
@@ -51,6 +52,12 @@ const HAS_SEEN_AN_OUTAGE: Duration = Duration::from_secs(4);
 const HAS_GIVEN_UP: Duration = Duration::from_millis(500);
 /// The longest wait for the nodes' table of commands, which the first client may have to fetch.
 const TABLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A library whose process has stalled times out on a reply that has come in time. Its hang-up is a
+/// reset if it has not read that. Otherwise it looks like any close of an idle connection, which
+/// therefore counts only after nearly redis-py's default timeout.
+const MAY_HAVE_TIMED_OUT: Duration = Duration::from_secs(4);
+/// Such a library sends again after its first backoff, since nothing else has failed.
+const RESENT_WITHIN: Duration = Duration::from_secs(3);
 const LAST_READ_WITHIN: Duration = Duration::from_secs(1);
 /// A socket that is closed answers what is written to it with a reset.
 const RESET_WITHIN: Duration = Duration::from_millis(250);
@@ -90,8 +97,10 @@ struct Connection {
     written_at: Instant,
     table_wait: Option<Wait>,
     gathering: Gathering,
-    /// It takes no commands, after [a pause](crate::pauses).
-    is_held: bool,
+    /// It takes no commands meanwhile.
+    hold: Option<Pause>,
+    /// How long it was silent before it hung up, by the kernel's clock.
+    last_wait: Duration,
     /// Runs while it holds much, and waits for its client.
     stuck: Option<Pin<Box<Sleep>>>,
     /// Its part of [`Counts::buffer_bytes`](crate::Counts::buffer_bytes).
@@ -118,7 +127,8 @@ pub async fn serve(proxy: Arc<Proxy>, socket: TcpStream, client: IpAddr, mut rea
         written_at: now,
         table_wait: None,
         gathering: Gathering::default(),
-        is_held: false,
+        hold: None,
+        last_wait: Duration::ZERO,
         stuck: None,
         counted_bytes: 0,
         phase: Phase::Serving,
@@ -147,9 +157,9 @@ impl Connection {
     fn turn(&mut self, cx: &mut Context) -> io::Result<Option<End>> {
         loop {
             let now = Instant::now();
-            self.is_held = self.proxy.pauses.holds(now);
+            self.hold = self.proxy.pauses.hold(now);
             self.take_input(cx, now)?;
-            if !self.is_held && self.session.release_write(cx, now) {
+            if self.hold.is_none() && self.session.release_write(cx, now) {
                 continue;
             }
             let Session { plan, repeater, .. } = &mut self.session;
@@ -205,7 +215,7 @@ impl Connection {
         let Session { request_bytes, replies, plan, .. } = &self.session;
         let request_bytes = request_bytes + plan.held_bytes();
         self.session.is_ready()
-            && !self.is_held
+            && self.hold.is_none()
             && self.phase < Phase::Draining
             && replies.owed() < OWED_REPLIES
             && request_bytes < REQUESTS_BYTES
@@ -228,7 +238,7 @@ impl Connection {
             self.handle_input(cx, &mut piece, now);
             // A little is read even when it must wait, so as to see the client hang up. One that
             // may be timing out has more in its kernel, ahead of the hang-up.
-            let may_give_up = self.is_held || self.has_write_as_old_as(HAS_GIVEN_UP, now);
+            let may_give_up = self.hold.is_some() || self.has_write_as_old_as(HAS_GIVEN_UP, now);
             let reads_far = may_give_up && !self.is_memory_short();
             let most_bytes = if reads_far { REQUESTS_BYTES } else { MOST_READ_BYTES };
             if self.has_hung_up || !self.is_starved && self.input.len() >= most_bytes {
@@ -342,7 +352,8 @@ impl Connection {
 
     fn note_hang_up(&mut self, now: Instant) -> io::Result<()> {
         // It may have been frozen within this very turn.
-        self.is_held |= self.proxy.pauses.holds(Instant::now());
+        self.hold = self.hold.max(self.proxy.pauses.hold(Instant::now()));
+        self.last_wait = wait_before_hang_up(&self.socket)?;
         let replies = &self.session.replies;
         let has_given_up = self.is_owed() && now - self.read_at >= HAS_GIVEN_UP
             || self.session.holds_a_write() && self.may_resend(now);
@@ -355,7 +366,11 @@ impl Connection {
         } else if self.may_resend(now) {
             self.session.may_hold_writes = false;
             let (fate, _) = self.fate.insert((Fate::default(), !self.has_waited_in_vain(now)));
-            self.proxy.abandoned.add(std::mem::take(&mut self.session.recent), fate, now);
+            self.proxy.abandoned.add(
+                std::mem::take(&mut self.session.recent),
+                fate,
+                now + KEPT_FOR,
+            );
         }
         self.has_hung_up = true;
         self.session.repeater.stop_repeating();
@@ -365,7 +380,8 @@ impl Connection {
     /// What has only now been read may have been sent long ago.
     fn has_waited_through_a_pause(&self) -> bool {
         let has_input = !self.input.is_empty() || self.next.is_some();
-        self.is_held && (self.is_owed() || has_input)
+        let has_waited = |pause| pause == Pause::Long || self.last_wait >= HAS_WAITED;
+        self.hold.is_some_and(has_waited) && (self.is_owed() || has_input)
     }
 
     fn is_owed(&self) -> bool {
@@ -378,7 +394,7 @@ impl Connection {
     }
 
     fn has_waited_in_vain(&self, now: Instant) -> bool {
-        self.is_owed() && now - self.read_at >= HAS_WAITED
+        self.is_owed() && self.last_wait.max(now - self.read_at) >= HAS_WAITED
             || self.has_write_as_old_as(HAS_SEEN_AN_OUTAGE, now)
             || self.has_waited_through_a_pause()
     }
@@ -487,23 +503,28 @@ impl Connection {
         // Its last replies have come so late that it may have given up as they came.
         let was_slow = recent.oldest_from(0).is_some_and(|at| self.written_at - at >= HAS_GIVEN_UP)
             && now - self.written_at < LAST_READ_WITHIN;
+        // A socket that is closed with something unread answers with a reset.
+        let is_broken = matches!(end, End::Broken)
+            || self.has_hung_up && !matches!(self.socket.take_error(), Ok(None));
         let may_resend = match end {
             End::Dropped => true,
             End::Broken => has_waited || was_slow,
-            // A socket that is closed with something unread answers with a reset.
-            End::Answered => {
-                was_slow && self.has_hung_up && !matches!(self.socket.take_error(), Ok(None))
-            }
+            End::Answered => was_slow && is_broken,
         };
-        if may_resend || self.fate.is_some() {
+        let least_stall = if is_broken { HAS_GIVEN_UP } else { MAY_HAVE_TIMED_OUT };
+        let may_have_stalled = (is_broken || self.has_hung_up)
+            && (least_stall..KEPT_FOR).contains(&(now - self.read_at));
+        let is_abandoned = may_resend || self.fate.is_some();
+        if is_abandoned || may_have_stalled && !recent.is_empty() {
             // Some libraries end every call with a reset, and would be refused for ever.
             if !has_waited && !matches!(end, End::Dropped) {
                 recent.forget_refusals();
             }
             recent.retain(|id| in_doubt_until.is_some() || replies.is_answered(id));
             let (fate, may_be_half_closed) = self.fate.get_or_insert_default();
-            self.proxy.abandoned.add(std::mem::take(recent), fate, now);
-            *may_be_half_closed &= !may_resend;
+            let kept_for = if is_abandoned { KEPT_FOR } else { RESENT_WITHIN };
+            self.proxy.abandoned.add(std::mem::take(recent), fate, now + kept_for);
+            *may_be_half_closed &= !may_resend && !is_broken;
         }
         // Only now may a hold end, and let the resends in.
         drop(reader);

@@ -1,4 +1,4 @@
-//! The proxy, which makes any Redis client safe. docs/proxy.md says what it promises.
+//! The proxy, which carries any Redis client through failures. docs/proxy.md says what it promises.
 //!
 //! Each client's connection is one task. Its `session` turns commands into requests, which
 //! `onetrip-repeats` sends until they are answered. Its `replies` go back in the commands' order.

@@ -21,12 +21,22 @@ use tokio::sync::{Notify, watch};
 use tokio::task::coop::has_budget_remaining;
 use tokio::time::{Instant, sleep};
 
-/// No library gives up sooner.
+/// A write takes about this long, so no library that works has a shorter timeout.
+const SHORT_PAUSE: Duration = Duration::from_millis(100);
 const LONG_PAUSE: Duration = Duration::from_secs(1);
-const LOOK_EVERY: Duration = Duration::from_millis(200);
+const LOOK_EVERY: Duration = Duration::from_millis(40);
+/// A busy machine has many short pauses, so their holds are as brief as can be.
+const SHORT_ROUNDS: u32 = 2;
 /// Those beyond two let in what a full socket has held back at its sender, with a hang-up behind.
-const HOLD_ROUNDS: u32 = 10;
-const ROUND: Duration = Duration::from_millis(10);
+const LONG_ROUNDS: u32 = 10;
+const LONG_ROUND: Duration = Duration::from_millis(10);
+
+/// What a hold follows.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Pause {
+    Short,
+    Long,
+}
 
 pub struct Pauses {
     state: Mutex<State>,
@@ -37,9 +47,10 @@ pub struct Pauses {
 
 struct State {
     awake_at: Instant,
-    /// How many rounds must yet begin, and whether one is under way.
+    /// The longest since the hold began, until its last round has ended.
+    pause: Option<Pause>,
+    /// How many rounds must yet begin.
     rounds_left: u32,
-    is_in_round: bool,
     readers: usize,
     /// How many of them have yet to answer the latest call.
     absent: usize,
@@ -47,8 +58,8 @@ struct State {
 
 impl Default for Pauses {
     fn default() -> Pauses {
-        let (rounds_left, is_in_round, readers, absent) = Default::default();
-        let state = State { awake_at: Instant::now(), rounds_left, is_in_round, readers, absent };
+        let (pause, rounds_left, readers, absent) = Default::default();
+        let state = State { awake_at: Instant::now(), pause, rounds_left, readers, absent };
         Pauses {
             state: Mutex::new(state),
             calls: Default::default(),
@@ -58,30 +69,35 @@ impl Default for Pauses {
 }
 
 impl Pauses {
-    /// Whether a pause has just ended, so that no command may be taken. Every reader is polled
-    /// again when that changes.
-    pub fn holds(&self, now: Instant) -> bool {
+    /// The pause that has just ended, if any. No command may be taken then. Every reader is polled
+    /// again when that is over.
+    pub fn hold(&self, now: Instant) -> Option<Pause> {
         let mut state = self.state.lock();
-        if now - state.awake_at >= LONG_PAUSE {
-            state.rounds_left = HOLD_ROUNDS;
-        }
+        let (pause, rounds) = match now - state.awake_at {
+            length if length >= LONG_PAUSE => (Some(Pause::Long), LONG_ROUNDS),
+            length if length >= SHORT_PAUSE => (Some(Pause::Short), SHORT_ROUNDS),
+            _ => (None, 0),
+        };
+        (state.pause, state.rounds_left) = (state.pause.max(pause), state.rounds_left.max(rounds));
         state.awake_at = state.awake_at.max(now);
-        state.rounds_left > 0 || state.is_in_round
+        state.pause
     }
 
     /// Keeps idleness from looking like a pause, and runs the rounds. It ends with the runtime.
     pub async fn watch(&self, mut sentinel: Sentinel) -> io::Result<()> {
         loop {
-            while self.holds(Instant::now()) {
-                sentinel = self.run_round(sentinel).await?;
+            while let Some(pause) = self.hold(Instant::now()) {
+                sentinel = self.run_round(sentinel, pause).await?;
             }
             sleep(LOOK_EVERY).await;
         }
     }
 
-    async fn run_round(&self, sentinel: Sentinel) -> io::Result<Sentinel> {
-        self.update(|state| (state.rounds_left, state.is_in_round) = (state.rounds_left - 1, true));
-        sleep(ROUND).await;
+    async fn run_round(&self, sentinel: Sentinel, pause: Pause) -> io::Result<Sentinel> {
+        self.update(|state| state.rounds_left -= 1);
+        if pause == Pause::Long {
+            sleep(LONG_ROUND).await;
+        }
         let sentinel = sentinel.pass().await?;
         self.update(|state| {
             state.absent = state.readers;
@@ -90,8 +106,8 @@ impl Pauses {
         while self.state.lock().absent > 0 {
             self.all_have_answered.notified().await;
         }
-        self.update(|state| state.is_in_round = false);
-        if !self.holds(Instant::now()) {
+        self.update(|state| state.pause = state.pause.filter(|_| state.rounds_left > 0));
+        if self.hold(Instant::now()).is_none() {
             self.calls.send_modify(|_| {});
         }
         Ok(sentinel)
@@ -178,6 +194,10 @@ mod tests {
     /// The runtime hears of one socket at a look.
     #[test]
     fn a_hold_outlasts_the_hang_ups_of_a_crowd_that_has_yet_to_be_accepted() {
+        [SHORT_PAUSE, LONG_PAUSE].into_iter().for_each(hang_up_in_a_crowd_during);
+    }
+
+    fn hang_up_in_a_crowd_during(pause: Duration) {
         const CROWD: usize = 100;
         let mut builder = Builder::new_current_thread();
         builder.enable_all().max_io_events_per_tick(1);
@@ -190,9 +210,9 @@ mod tests {
             for number in 0..CROWD {
                 if number == CROWD / 2 {
                     // The others have yet to be accepted when all hang up during a pause.
-                    sleep(ROUND).await;
+                    sleep(LONG_ROUND).await;
                     clients.clear();
-                    assert!(pauses.holds(Instant::now() + LONG_PAUSE));
+                    assert!(pauses.hold(Instant::now() + pause).is_some());
                     let watched = pauses.clone();
                     tokio::spawn(async move { watched.watch(Sentinel::new()?).await });
                 }
@@ -201,13 +221,13 @@ mod tests {
                 tasks.spawn(async move {
                     reader.run(socket.read_u8()).await.unwrap_err();
                     // A machine so busy that the crowd takes longer than all the rounds' sleeps.
-                    std::thread::sleep(ROUND);
-                    pauses.holds(Instant::now())
+                    std::thread::sleep(LONG_ROUND);
+                    pauses.hold(Instant::now()).is_some()
                 });
             }
             drop(reader);
             assert_eq!(tasks.join_all().await, [true; CROWD]);
-            let has_ended = poll_fn(|_| match pauses.holds(Instant::now()) {
+            let has_ended = poll_fn(|_| match pauses.hold(Instant::now()).is_some() {
                 true => std::task::Poll::Pending,
                 false => std::task::Poll::Ready(()),
             });

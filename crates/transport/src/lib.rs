@@ -81,7 +81,9 @@ pub use security::{
     SecurityError, User,
 };
 pub use sentinel::Sentinel;
-pub use socket::{Socket, accept_next, connected_after, host_warnings, prepare_listener};
+pub use socket::{
+    Socket, accept_next, connected_after, host_warnings, prepare_listener, wait_before_hang_up,
+};
 pub use stream::Stream;
 pub use text::{inherit_pipes, pass_on_pipes, read_text_file};
 pub use traffic::TrafficReport;

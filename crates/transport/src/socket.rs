@@ -122,6 +122,16 @@ pub fn connected_after(tcp: &std::net::TcpStream) -> io::Result<Uptime> {
     Ok(Uptime::earliest_at(awake.saturating_sub(age)))
 }
 
+/// How long the peer has waited between its last data and its hang-up. The kernel has timed both,
+/// in ticks, so it does not matter when we have looked.
+pub fn wait_before_hang_up(tcp: &impl AsRawFd) -> io::Result<Duration> {
+    let info = tcp_info(tcp)?;
+    // A FIN counts as an acknowledgement, and not as data.
+    Ok(Duration::from_millis(
+        info.tcpi_last_data_recv.saturating_sub(info.tcpi_last_ack_recv).into(),
+    ))
+}
+
 pub(crate) fn tcp_info(tcp: &impl AsRawFd) -> io::Result<libc::tcp_info> {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: the structure is all integers, and the kernel writes at most `length` bytes of it.

@@ -241,6 +241,24 @@ fn a_message_of_an_earlier_epoch_is_dropped_on_whichever_node_it_is_published() 
 }
 
 #[test]
+fn a_publisher_that_moves_nearer_to_a_subscriber_loses_no_message() {
+    let cluster = Cluster::start("three-regions", |options| options.set("shards", 4));
+    let nodes = [0, 1, 2].map(|node| cluster.node(node).resp);
+    let mut listener = Wire::open(&nodes[0]);
+    listener.expect(&[("SUBSCRIBE news", "*3")]);
+    nodes.iter().for_each(|node| _ = hear_the_rest(&mut listener, node));
+    let mut ways = nodes.each_ref().map(|node| Wire::open(node));
+    for (epoch, way) in ways.iter_mut().rev().enumerate() {
+        let batch = format!("BATCH t{epoch} 1 FROM 7 {epoch}");
+        assert_eq!(way.pipeline(&[&batch, &format!("PUBLISH news {epoch}")])[1].text, ":1");
+    }
+    // Its end is confirmed behind every message that has counted it.
+    send(&mut listener, "UNSUBSCRIBE");
+    let message = || hear(&mut listener).strip_prefix("message news ")?.parse::<i64>().ok();
+    assert_eq!(Vec::from_iter(std::iter::from_fn(message).filter(|&it| it >= 0)), [0, 1, 2]);
+}
+
+#[test]
 fn a_subscriber_that_moves_gets_no_message_that_was_on_its_way_before() {
     let cluster = Cluster::start("three-regions", |options| options.set("shards", 4));
     let [near, far] = [0, 2].map(|node| cluster.node(node).resp);
@@ -297,6 +315,13 @@ fn a_write_that_a_library_sends_again_after_its_timeout_is_not_applied_twice() {
     assert!(reply == ":1" || reply == ":2", "{reply}");
 }
 
+fn freeze(proxy: &mut Proxy) {
+    proxy.signal(libc::SIGSTOP);
+    let pid = proxy.process.id();
+    let state = || std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    eventually("it is frozen", || state().contains("(stopped)"));
+}
+
 /// A proxy that has sent this write to its only node, which is paused.
 fn stuck_write(write: &str) -> (Cluster, Proxy, Wire) {
     let cluster = Cluster::start("single-node", |it| it.set("request_timeout_ms", 3000));
@@ -327,9 +352,14 @@ fn a_librarys_repeat_is_refused_each_time_and_only_once_its_first_send_is_over()
 
 #[test]
 fn a_library_that_sends_until_it_gives_up_has_its_repeat_refused() {
+    // The proxy itself answers the second, so both replies are written at once.
+    ["GET gems", "MULTI"].into_iter().for_each(give_up_just_after);
+}
+
+fn give_up_just_after(command: &str) {
     let (cluster, proxy, mut busy) = stuck_write("INCR gold");
     std::thread::sleep(Duration::from_millis(100));
-    send(&mut busy, "GET gems");
+    send(&mut busy, command);
     busy.hang_up();
     let mut again = Wire::open(&proxy.address);
     // The proxy has seen the hang-up by the time that it has answered this.
@@ -359,10 +389,7 @@ fn a_write_that_is_sent_again_while_the_proxy_is_frozen_is_applied_once() {
     let mut proxy = cluster.proxy();
     let mut pairs = [(); 8].map(|()| [(); 2].map(|()| Wire::open(&proxy.address)));
     pairs.iter_mut().flatten().for_each(|it| it.expect(&[("GET none", "$-1")]));
-    proxy.signal(libc::SIGSTOP);
-    let pid = proxy.process.id();
-    let state = || std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-    eventually("it is frozen", || state().contains("(stopped)"));
+    freeze(&mut proxy);
     for (player, [impatient, again]) in pairs.iter_mut().enumerate() {
         send(impatient, &format!("INCR gold{player}"));
         impatient.finish_writing();
@@ -374,6 +401,58 @@ fn a_write_that_is_sent_again_while_the_proxy_is_frozen_is_applied_once() {
         assert!(hear(impatient).starts_with("-TRYAGAIN the proxy was paused"));
         assert_eq!((impatient.read(), hear(again)), (None, ":1".into()));
         again.expect(&[(&format!("GET gold{player}"), "$1")]);
+    }
+}
+
+#[test]
+fn a_write_that_is_sent_again_during_a_short_freeze_is_applied_once() {
+    let cluster = one_node();
+    let mut proxy = cluster.proxy();
+    let mut pairs = [(); 8].map(|()| [(); 2].map(|()| Wire::open(&proxy.address)));
+    pairs.iter_mut().flatten().for_each(|it| it.expect(&[("GET none", "$-1")]));
+    freeze(&mut proxy);
+    for (player, [impatient, again]) in pairs.iter_mut().enumerate() {
+        // The proxy will look at this connection first.
+        send(again, "PING");
+        send(impatient, &format!("INCR gold{player}"));
+    }
+    // The library's timeout.
+    std::thread::sleep(Duration::from_millis(200));
+    for (player, [impatient, again]) in pairs.iter_mut().enumerate() {
+        impatient.finish_writing();
+        send(again, &format!("INCR gold{player}"));
+    }
+    proxy.signal(libc::SIGCONT);
+    for [impatient, again] in &mut pairs {
+        let first = hear(impatient);
+        assert!(first.starts_with("-TRYAGAIN the proxy was paused"), "{first}");
+        assert_eq!([hear(again), hear(again)], ["+PONG", ":1"]);
+    }
+}
+
+#[test]
+fn a_write_that_a_stalled_library_sends_again_is_not_applied_twice() {
+    let cluster = one_node();
+    let (proxy, metric) = start_with_metrics(&cluster, &[]);
+    let mut again = Wire::open(&proxy.address);
+    // An event loop reads the reply before its timer fires. A read past its deadline does not.
+    for (stall, reads_reply) in [(Duration::from_secs(4), true), (Duration::from_secs(1), false)] {
+        // A repeat is expected only for a while, which a busy machine may let pass.
+        let mut players = 0..;
+        let reply = wait_for(PATIENCE, || {
+            let write = format!("INCR gold{reads_reply}{}\r\n", players.next().unwrap());
+            let (mut socket, mut reply) = (TcpStream::connect(&proxy.address)?, [0; 64]);
+            socket.write_all(write.as_bytes())?;
+            _ = if reads_reply { socket.read(&mut reply)? } else { socket.peek(&mut reply)? };
+            std::thread::sleep(stall);
+            let closed_at = Instant::now();
+            drop(socket);
+            eventually("the proxy has seen that", || metric("connections") == 1.0);
+            again.write(write.as_bytes())?;
+            Ok(Some(hear(&mut again)).filter(|_| closed_at.elapsed() < Duration::from_secs(3)))
+        });
+        let reply = reply.unwrap().unwrap();
+        assert!(reply.starts_with("-UNKNOWN a connection has hung up"), "{reply}");
     }
 }
 

@@ -66,8 +66,8 @@ enum Command {
         #[arg(long)]
         check: bool,
     },
-    /// Runs beside a game server, and makes any Redis client that connects to it safe: each write
-    /// is repeated through failures, and applied once. It stops at SIGTERM or SIGINT
+    /// Runs beside a game server, for any Redis client. Each write that it is given is repeated
+    /// through failures, and applied at most once. It stops at SIGTERM or SIGINT
     Proxy(proxy::Args),
     /// Creates a new cluster from the empty nodes listed in `nodes`, and waits until it serves. If
     /// there is a cluster already, it changes nothing
