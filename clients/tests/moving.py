@@ -178,6 +178,20 @@ class Moving(unittest.TestCase):
         self.old.xadd("replays", {"all": "x" * 2_000_000})
         self.assertEqual(self.survey(), ["b'replays' has too large an entry in it"])
 
+    def test_streams_share_their_round_trips(self):
+        for store in (self.old, self.new):
+            with store.pipeline(transaction=False) as pipeline:
+                for player in range(50):
+                    pipeline.xadd(f"{{{player}}}", {"gold": 5}, id="1-0").xgroup_create(f"{{{player}}}", "audit", 0)
+                pipeline.execute()
+        self.new.xadd("{7}", {"gold": 1})
+        relay = self.stack.enter_context(contextlib.closing(Relay(self.node_port)))
+        self.node_port, questions = relay.port, []
+        relay.at("XINFO", forward)
+        relay.at("\r\nX", lambda link, request: (questions.append(request), forward(link, request)))
+        self.assertEqual(len(self.compare()), 1)
+        self.assertIn(b"STREAM", questions[0], "the second question is not the first of another stream")
+
     def test_collections_with_long_names_are_copied(self):
         for size in (4, 200, 2000, 4096):
             members = [f"{number:{size}}" for number in range(1000)]

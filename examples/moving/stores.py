@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 import redis
-from streams import Command, Stream
+from streams import Command, Stream, read_streams
 
 Item = TypeVar("Item")
 
@@ -269,9 +269,7 @@ class Store:
         entries = (Entry(key, kind, sizes.get(key, 0), expiries_ms.get(key, -2), []) for key, kind in kinds.items())
         for group in groups(entries, Entry.guessed_bytes, READ_BYTES_AT_ONCE):
             wanted = [entry for entry in group if entry.exists() and not entry.misfit()]
-            for entry in wanted:
-                if entry.kind == b"stream":
-                    self.read_stream(entry)
+            self.fill_streams({entry.key: entry for entry in wanted if entry.kind == b"stream"})
             wanted = [entry for entry in wanted if entry.kind in ADD]
             first_pages = self.replies([entry.page(0, FIRST_PAGE_ITEMS) for entry in wanted])
             for entry, page in zip(wanted, first_pages, strict=True):
@@ -279,14 +277,16 @@ class Store:
             self.find_expiring_items([entry for entry in wanted if entry.kind in self.kinds_with_expiring_items])
             yield group
 
-    def read_stream(self, entry: Entry) -> None:
-        try:
-            entry.stream = Stream(self.ask_one, entry.key)
-            entry.items = entry.stream.facts()
-        except redis.ResponseError:
-            if not self.lacks([entry.key]):
-                raise
-            entry.kind, entry.size, entry.expires_at_ms = b"none", 0, -2
+    def fill_streams(self, entries: dict[bytes, Entry]) -> None:
+        for key, stream in read_streams(self.replies, list(entries)):
+            entry = entries[key]
+            if isinstance(stream, Stream):
+                entry.stream, entry.items = stream, stream.facts()
+            elif self.lacks([key]):
+                entry.kind, entry.size, entry.expires_at_ms = b"none", 0, -2
+            else:
+                raise stream
+
     def read_like(self, others: list[Entry]) -> list[Entry | None]:
         """Reads keys in one round trip, taking them for copies of these. It gives None for one that is of
         another kind, or that has a second page."""

@@ -1,14 +1,15 @@
 """Reads a whole stream with its groups, and makes the commands that build it anew. stores.py uses it."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
 from typing import Any
 
 import redis
 
 Command = tuple[Any, ...]
-Ask = Callable[..., Any]
 Words = tuple[bytes, ...]
+# It yields each question and is sent the reply, or has that raised if it is an error.
+Dialogue = Generator[Command, Any, Any]
 
 PAGE_ROWS = 1000
 
@@ -21,20 +22,20 @@ def named(words: list[Any]) -> dict[bytes, Any]:
     return dict(zip(words[::2], words[1::2], strict=True))
 
 
-def rows(ask: Ask, before: Command, after: Command = ()) -> Iterator[list[Any]]:
+def rows(before: Command, after: Command = ()) -> Dialogue:
     """Pages through XRANGE or XPENDING, and takes smaller pages if a reply would be too large."""
-    start, count = "-", PAGE_ROWS
+    start, count, found = "-", PAGE_ROWS, []
     while True:
         try:
-            page = ask(*before, start, "+", *after, count)
+            page = yield (*before, start, "+", *after, count)
         except redis.ResponseError:
             if count == 1:
                 raise
             count //= 2
             continue
-        yield from page
+        found += page
         if len(page) < count:
-            return
+            return found
         ms, seq = order_of(page[-1][0])
         start = f"{ms}-{seq + 1}"
 
@@ -47,16 +48,12 @@ class Group:
     pending: list[list[Any]]
 
 
+@dataclass
 class Stream:
-    def __init__(self, ask: Ask, key: bytes) -> None:
-        self.key = key
-        self.info = named(ask("XINFO", "STREAM", key))
-        self.entries: dict[bytes, list[bytes]] = {row[0]: row[1] for row in rows(ask, ("XRANGE", key), ("COUNT",))}
-        self.groups: dict[bytes, Group] = {}
-        for info in map(named, ask("XINFO", "GROUPS", key)):
-            name = info[b"name"]
-            consumers = [named(it)[b"name"] for it in ask("XINFO", "CONSUMERS", key, name)]
-            self.groups[name] = Group(info, consumers, list(rows(ask, ("XPENDING", key, name))))
+    key: bytes
+    info: dict[bytes, Any]
+    entries: dict[bytes, list[bytes]]
+    groups: dict[bytes, Group]
 
     def facts(self) -> list[Words]:
         """What must be equal in a copy. RedisShake keeps neither times, counters nor consumers with nothing pending."""
@@ -96,3 +93,30 @@ class Stream:
             deleted = min(info[b"max-deleted-entry-id"], info[b"last-generated-id"], key=order_of)
             counters = "ENTRIESADDED", info[b"entries-added"], "MAXDELETEDID", deleted
         yield "XSETID", key, info[b"last-generated-id"], *counters
+
+
+def reading(key: bytes) -> Dialogue:
+    info = named((yield "XINFO", "STREAM", key))
+    entries = {row[0]: row[1] for row in (yield from rows(("XRANGE", key), ("COUNT",)))}
+    groups = {}
+    for group in map(named, (yield "XINFO", "GROUPS", key)):
+        name = group[b"name"]
+        consumers = [named(it)[b"name"] for it in (yield "XINFO", "CONSUMERS", key, name)]
+        groups[name] = Group(group, consumers, (yield from rows(("XPENDING", key, name))))
+    return Stream(key, info, entries, groups)
+
+
+def read_streams(
+    replies_to: Callable[[list[Command]], list[Any]], keys: list[bytes]
+) -> Iterator[tuple[bytes, Stream | redis.ResponseError]]:
+    """The streams share their round trips: each pipeline has the next question of each."""
+    dialogues = {key: reading(key) for key in keys}
+    questions = {key: next(dialogue) for key, dialogue in dialogues.items()}
+    while questions:
+        for key, reply in zip(list(questions), replies_to(list(questions.values())), strict=True):
+            try:
+                dialogue = dialogues[key]
+                questions[key] = dialogue.throw(reply) if isinstance(reply, Exception) else dialogue.send(reply)
+            except (StopIteration, redis.ResponseError) as end:
+                del questions[key]
+                yield key, end.value if isinstance(end, StopIteration) else end

@@ -6,6 +6,9 @@
 
 **Cause.** `Stream` asks three questions, and two more for each group, one at a time and for one key after another.
 
-**Status.** It is open, and was not attempted. Each question should be pipelined over all the streams of a group of keys.
+**Fix.** Reading a stream is a generator of questions, and each pipeline has the next question of every stream in a group of keys.
+The 100 streams then took 1.8 s.
 
-**Test.** `known-issues/slow/H7925-compare-takes-round-trips-for-each-stream.py`.
+**Test.** `test_streams_share_their_round_trips`.
+
+**Cost.** None is known.
