@@ -31,6 +31,7 @@ type repeater struct {
 	detach   func() bool
 	greeting greeting
 	sender   sender
+	window   window
 	// The caller's own, for the commands that are being run.
 	deadline time.Time
 }
@@ -42,10 +43,12 @@ func (r *repeater) run(commands []request, deadline time.Time) (frame, error) {
 	held := len(r.openBlock)
 	var replies []frame
 	var failure error
-	for _, part := range r.divide(commands) {
+	for part := range r.window.batches(r.divide(commands)) {
 		b := newBatch(&r.conversation, part)
 		if b.problem = failure; failure == nil {
+			began := time.Now()
 			failure = r.repeat(b)
+			r.window.note(part, time.Since(began))
 		}
 		if failure != nil && b.sends == 0 && replies == nil {
 			return nil, failure

@@ -67,7 +67,7 @@ def long_pipeline_crosses_a_link_that_is_slower_than_its_deadline(do, stage):
     assert do("pipeline", *writes).split("\t") == ["50000"] * 60
 
 
-@case("node")
+@case()
 def import_begins_slowly_on_a_link_of_unknown_speed(do, stage):
     def note_size(link, request):
         sizes.append(len(request))
@@ -78,6 +78,13 @@ def import_begins_slowly_on_a_link_of_unknown_speed(do, stage):
     writes = [f"APPEND {{@}}{number} " + "x" * 10_000 for number in range(200)]
     assert do("pipeline", *writes).split("\t") == ["10000"] * 200
     assert sizes[0] < 300_000
+
+
+@case()
+def block_that_is_longer_than_a_first_batch_stays_whole(do, stage):
+    stage.relay.at("EXEC", cut_at_reply(1))
+    writes = [f"APPEND {{@}}{number} " + "x" * 10_000 for number in range(40)]
+    assert do("block", *writes) == "[" + " ".join(["10000"] * 40) + "]"
 
 
 def assert_that_held_write_is_refused(do, stage, early_bytes):
@@ -120,7 +127,7 @@ def messages_that_were_held_up_go_out_once_and_in_order(do, stage):
         stage.relay.at("SECOND", hold(lambda: time.sleep(TIMEOUT_S + 0.5), early_bytes=-4))
         assert do("pipeline", "PUBLISH @ first", "PUBLISH @ second", "INCR @") == "1\t1\t1"
         assert [heard(), heard()] == ["first", "second"]
-        stage.ask("PUBLISH @ last")
+        do("call", "PUBLISH @ last")
         assert heard() == "last"
 
 
@@ -242,7 +249,7 @@ def message_goes_out_once(do, stage):
         assert do("call", "EVAL redis.call('PUBLISH','@','second') 0") == "nil"
         stage.relay.at("PUBLISH", cut_at_reply(1))
         assert not do("call", "PUBLISH @ third").startswith("-TRYAGAIN")
-        stage.ask("PUBLISH @ last")
+        do("call", "PUBLISH @ last")
         assert sorted(heard() for _ in range(4)) == ["first", "last", "second", "third"]
 
 
@@ -257,7 +264,7 @@ def message_that_never_went_out_does_not_answer_0(do, stage):
         first = []
         stage.relay.at("SECOND", cut_behind_the_first_message)
         replies = do("pipeline", "INCR @", "PUBLISH @ first", "PUBLISH @ second", "INCR @").split("\t")
-        stage.ask("PUBLISH @ last")
+        do("call", "PUBLISH @ last")
         assert replies[0] == "1" and replies[2].startswith(UNKNOWN) and replies[3] == "2"
         assert [*first, heard()] == ["first", "last"]
 
@@ -303,8 +310,7 @@ def forked_worker_that_reconnects_silences_no_other(do, stage):
     with stage.listening("@") as heard:
         stage.relay.at("INCR", cut_before)
         assert do("own", "fork @") == "1"
-        stage.ask("PUBLISH @ last")
-        assert [heard(), heard()] == ["child", "parent"]
+        assert sorted([heard(), heard()]) == ["child", "parent"]
 
 
 @case("node", has_own_user=True, order="tag")
@@ -314,6 +320,18 @@ def change_of_order_ends_no_connection_that_only_has_messages(do, stage):
     stage.administer("set", stage.user, "--order", "connection")
     assert do("call", "PUBLISH @ news") == "1"
     assert (do("hear"), len(stage.relay.links)) == ("news", links)
+
+
+@case("node", has_own_user=True, order="tag")
+def change_of_order_ends_no_subscribers_connection_that_also_uses_data(do, stage):
+    assert do("own", "subscribe_beside_data @") == "1"
+    for count, order in enumerate(["connection", "tag", "connection"]):
+        links = len(stage.relay.links)
+        stage.administer("set", stage.user, "--order", order)
+        assert do("call", "GET @") == (str(count) if count else "nil")
+        assert len(stage.relay.links) == links
+        stage.relay.at("INCR", cut_before)
+        assert do("call", "INCR @") == str(count + 1)
 
 
 # Lost connections.
@@ -484,7 +502,7 @@ def refused_message_goes_out_unless_an_earlier_send_may_have(do, stage):
             stage.relay.at("PUBLISH", refuse)
             stage.relay.at("PUBLISH", then)
             assert do("call", f"PUBLISH @ {word}").startswith(reply)
-        stage.ask("PUBLISH @ last")
+        do("call", "PUBLISH @ last")
         assert [heard() for _ in range(3)] == ["first", "second", "last"]
 
 

@@ -22,6 +22,7 @@ from ._errors import (
     retry_after_s,
     text_of,
 )
+from ._window import Window
 
 # A node answers by itself after 10 s, unless its machine has gone.
 SILENCE_S = 15.0
@@ -61,6 +62,7 @@ class Conversation:
         self.sender_pid: int | None = None
         # The application's own CLIENT ORDER.
         self.order: list[bytes] = []
+        self.window = Window()
 
     def greeting(self) -> list[bytes]:
         """The first commands of a new socket. An earlier release refuses them."""
@@ -263,15 +265,23 @@ class Call:
         else:
             self.parts[-1].append(command)
 
+    def _batches(self) -> Iterator[list[Command]]:
+        for rest in self.parts:
+            while rest:
+                count = self.conversation.window.fitting(rest)
+                yield rest[:count]
+                rest = rest[count:]
+
     def tries(self, has_socket: bool) -> Iterator[float]:
         """How long to wait before each send of `self.batch`."""
-        for commands in filter(None, self.parts):
+        for commands in self._batches():
             self.batch = batch = Batch(self.conversation, commands)
             if not has_socket and [command.name for command in commands] == [b"UNWATCH"]:
                 # Tidying up after an outage need not wait for its end.
                 batch.note_reply(0, b"OK")
             while batch.may_go_on() and not self.is_abandoned:
                 yield batch.next_pause_s()
+            self.conversation.window.note(commands, time.monotonic() - batch.began_s)
             self.replies += batch.replies
             batch.note_settings()
             if not batch.is_answered():

@@ -11,7 +11,7 @@ import redis.clients.jedis.CommandArguments;
 
 /** What a connection remembers from one batch to the next. */
 final class Conversation {
-    private static final Set<String> ENDS_BLOCK = Set.of("EXEC", "DISCARD", "RESET");
+    static final Set<String> ENDS_BLOCK = Set.of("EXEC", "DISCARD", "RESET");
     static final Set<String> BLOCKING_POPS =
         Set.of("BLPOP", "BRPOP", "BLMOVE", "BRPOPLPUSH", "BLMPOP", "BZPOPMIN", "BZPOPMAX", "BZMPOP");
     /** A batch is written before any reply is read, and a node stops reading if too many are unread. */
@@ -20,6 +20,7 @@ final class Conversation {
 
     /** A block must be in one batch, so its commands wait here for their EXEC. */
     final List<CommandArguments> openBlock = new ArrayList<>();
+    final Window window = new Window();
     /** The caller has been told that a WATCH succeeded, and has not ended it. */
     boolean isWatching;
     boolean hasLostWatch;

@@ -101,13 +101,22 @@ final class RepeatingConnection extends Connection {
         int held = conversation.openBlock.size();
         var all = new ArrayList<Object>();
         RuntimeException failure = null;
-        for (var part : conversation.divide(commands)) {
-            var batch = new Batch(conversation, part);
-            if (failure == null) repeat(batch);
-            else batch.problem = failure;
-            if (!batch.isAnswered()) failure = batch.problem;
-            if (failure != null && !batch.wasSent && all.isEmpty()) throw failure;
-            all.addAll(batch.finish());
+        for (var rest : conversation.divide(commands)) {
+            while (!rest.isEmpty()) {
+                var part = rest.subList(0, conversation.window.fitting(rest));
+                rest = rest.subList(part.size(), rest.size());
+                var batch = new Batch(conversation, part);
+                if (failure == null) {
+                    long beganNs = System.nanoTime();
+                    repeat(batch);
+                    conversation.window.note(part, System.nanoTime() - beganNs);
+                } else {
+                    batch.problem = failure;
+                }
+                if (!batch.isAnswered()) failure = batch.problem;
+                if (failure != null && !batch.wasSent && all.isEmpty()) throw failure;
+                all.addAll(batch.finish());
+            }
         }
         for (int place = 0; place < conversation.openBlock.size(); place++) {
             all.add((place == 0 ? "OK" : "QUEUED").getBytes(UTF_8));
