@@ -15,3 +15,10 @@ there with no deadline.
 `every_command_is_answered_in_time_while_its_shard_is_silent`.
 
 **Cost.** A read whose connection has had no answer for 7.5 s is refused if its shard has no room, where it would have waited on.
+
+**The room's half.** A shard's two sessions share one count of the leader's silence, and the shard is down when that reaches 3 s, however few
+requests wait and in whichever session. The door then lets commands through, and the session refuses all but sixteen.
+
+**Its test.** `a_silent_leader_is_down_however_few_requests_of_either_session_wait_for_it`.
+
+**Its cost.** A burst that arrives late in an outage is refused at once, where it used to get 3 s of its own.

@@ -6,6 +6,9 @@
 
 **Cause.** Writes that are parked for the job count as the shard's backlog, which keeps its room scarce.
 
-**Status.** It is open, and was not attempted. It belongs to the redesign of the door, which is to be built against a seeded model.
+**Fix.** While the leader says that requests wait for their keys, and none of its answers come late, only the requests that wait
+for credit count as the backlog.
 
-**Test.** `known-issues/slow/H7911-burst-during-a-job-shuts-other-keys-out.py`.
+**Test.** `requests_that_wait_for_their_keys_keep_no_room_scarce`.
+
+**Cost.** The leader does not say which requests those are. So costly requests beside a job count only once one is answered late.

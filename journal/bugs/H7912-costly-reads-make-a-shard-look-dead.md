@@ -8,6 +8,9 @@ for it.
 **Cause.** A session takes its leader for silent when no request is answered, and then keeps out the cheap ones whose answers
 would end the silence.
 
-**Status.** It is open, and was not attempted. It belongs to the redesign of the door, which is to be built against a seeded model.
+**Fix.** A leader is silent only if it sends no word at all. A session with an overdue request keeps asking for the view, which a
+leader answers without running anything.
 
-**Test.** `known-issues/slow/H7912-costly-reads-make-a-shard-look-dead.py`.
+**Test.** `a_leader_that_answers_only_with_its_view_is_busy_and_not_dead`.
+
+**Cost.** Commands for a leader that runs nothing but is in reach wait for their time, and are not refused after 3 s.

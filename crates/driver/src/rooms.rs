@@ -5,12 +5,12 @@
 //! refused here: a gateway that finds no room leaves its input unread.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU8, AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU8, AtomicUsize};
 
 use onetrip_commands::Command;
 use onetrip_protocol::credits::{Room, Slack};
 use onetrip_protocol::ids::ShardId;
-use onetrip_protocol::settings::{ClientSettings, TICK_US};
+use onetrip_protocol::settings::ClientSettings;
 use onetrip_protocol::transaction::SHARDS_OF_ROOM;
 
 use crate::StreamId;
@@ -23,9 +23,6 @@ const KEY_OVERHEAD_BYTES: usize = 3;
 const COPIES_OF_A_READ: usize = 2;
 /// So many places stand for no limit, and are never used up.
 const ENDLESS: i64 = i64::MAX / 2;
-/// A shard whose memory stays full for longer than a round trip has commands that wait for their
-/// keys. Its sessions know which keys those are, and let the others pass.
-const STUCK_AFTER_TICKS: u32 = (500_000 / TICK_US) as u32;
 
 /// About how much of its shard's memory a command takes while it is under way.
 pub fn charged_bytes(command: &Command) -> usize {
@@ -60,6 +57,8 @@ pub struct Rooms {
     spanning_bytes: AtomicUsize,
     /// If not, every shard has room for everything.
     is_any_short: AtomicBool,
+    /// Commands across shards may then hold their memory for long, whichever shard they took it in.
+    is_any_down: AtomicBool,
     /// A gateway's bound in bytes for one shard, and the least that a command counts for, by the
     /// bound on the number of commands.
     most_bytes: usize,
@@ -84,8 +83,11 @@ struct ShardsRoom {
     bytes: [AtomicUsize; 2],
     /// The bound on those.
     most_bytes: AtomicUsize,
-    /// For how long the memory has been full.
-    full_ticks: AtomicU32,
+    /// The part of those that commands across shards hold.
+    spanning_bytes: AtomicUsize,
+    /// Some commands wait for their keys, and the leader serves others. Full memory then holds
+    /// nobody back, since the sessions know which keys those are, and refuse only them.
+    waits_for_keys: AtomicBool,
 }
 
 impl ShardsRoom {
@@ -96,15 +98,6 @@ impl ShardsRoom {
     /// It leaves the rest for the commands that a gateway sends before it looks again.
     fn bound_bytes(&self, need: Need) -> usize {
         self.most_bytes.load(Relaxed) / 4 * if need == Need::Spare { 2 } else { 3 }
-    }
-
-    fn has_memory(&self, stream: StreamId, need: Need) -> bool {
-        // Readers' costly requests could keep other readers waiting for good. The sessions know
-        // whose they are, and refuse only that user.
-        let is_readers = !stream.user().may_write();
-        self.bytes_against(is_readers) < self.bound_bytes(need)
-            || need != Need::Spare
-                && (is_readers || self.full_ticks.load(Relaxed) >= STUCK_AFTER_TICKS)
     }
 
     fn bytes_against(&self, is_readers: bool) -> usize {
@@ -124,6 +117,7 @@ impl Rooms {
             by_shard: (0..shards).map(ample).collect(),
             spanning_bytes: AtomicUsize::new(0),
             is_any_short: AtomicBool::new(false),
+            is_any_down: AtomicBool::new(false),
             most_bytes: settings.max_pending_bytes,
             least_bytes: settings.max_pending_bytes / settings.max_pending,
         }
@@ -158,6 +152,20 @@ impl Rooms {
         self.by_shard.iter().filter(|it| it.is_scarce() && !it.is_led_here.load(Relaxed)).count()
     }
 
+    fn has_memory(&self, room: &ShardsRoom, stream: StreamId, need: Need) -> bool {
+        // Readers' costly requests could keep other readers waiting for good. The sessions know
+        // whose they are, and refuse only that user.
+        let is_readers = !stream.user().may_write();
+        let (bytes, bound_bytes) = (room.bytes_against(is_readers), room.bound_bytes(need));
+        let is_full_for_another_shard = || {
+            self.is_any_down.load(Relaxed)
+                && bytes < bound_bytes + room.spanning_bytes.load(Relaxed)
+        };
+        bytes < bound_bytes
+            || need != Need::Spare
+                && (is_readers || room.waits_for_keys.load(Relaxed) || is_full_for_another_shard())
+    }
+
     pub fn has_room(&self, shard: ShardId, stream: StreamId, need: Need) -> bool {
         let room = &self.by_shard[usize::from(shard)];
         let has_place = match need {
@@ -167,7 +175,7 @@ impl Rooms {
                 room.places.load(Relaxed) > room.kept.load(Relaxed) && !self.are_many_spanning()
             }
         };
-        has_place && room.has_memory(stream, need) || room.is_down.load(Relaxed)
+        has_place && self.has_memory(room, stream, need) || room.is_down.load(Relaxed)
     }
 
     /// Whether a connection whose commands are answered promptly may send one all the same.
@@ -177,7 +185,7 @@ impl Rooms {
         // Costly commands may have filled the memory before the places ran out.
         let has_reserve = places <= 0 && bytes < room.most_bytes.load(Relaxed) / 8 * 7;
         places + room.extra.load(Relaxed) > 0
-            && (has_reserve || room.has_memory(stream, Need::Write))
+            && (has_reserve || self.has_memory(room, stream, Need::Write))
     }
 
     pub fn slack(&self, shard: ShardId) -> Slack {
@@ -202,6 +210,7 @@ impl Rooms {
         room.bytes[usize::from(is_readers)].fetch_add(bytes, Relaxed);
         if spans_shards {
             self.spanning_bytes.fetch_add(bytes, Relaxed);
+            room.spanning_bytes.fetch_add(bytes, Relaxed);
         }
         let is_short = room.bytes_against(true) >= room.bound_bytes(Need::Spare)
             || spans_shards && self.are_many_spanning();
@@ -216,13 +225,12 @@ impl Rooms {
         room.bytes[usize::from(!stream.user().may_write())].fetch_sub(bytes as usize, Relaxed);
         if spans_shards {
             self.spanning_bytes.fetch_sub(bytes as usize, Relaxed);
+            room.spanning_bytes.fetch_sub(bytes as usize, Relaxed);
         }
-        // While commands end, memory that is full is no sign that any are stuck.
-        let full_ticks = room.full_ticks.load(Relaxed);
-        let is_freed = || room.bytes_against(true) < room.bound_bytes(Need::Write);
-        if full_ticks > 0 && (full_ticks < STUCK_AFTER_TICKS || is_freed()) {
-            room.full_ticks.store(0, Relaxed);
-        }
+    }
+
+    pub fn set_waits_for_keys(&self, shard: ShardId, is_so: bool) {
+        self.by_shard[usize::from(shard)].waits_for_keys.store(is_so, Relaxed);
     }
 
     /// Takes what the shard's sessions have said.
@@ -248,7 +256,7 @@ impl Rooms {
         }
     }
 
-    /// Call it every [`TICK_US`]. True if so many shards have used their room up that the whole
+    /// Call it at each tick. True if so many shards have used their room up that the whole
     /// cluster is overloaded.
     pub fn tick(&self) -> bool {
         let (mut is_any_short, mut used_up) = (self.are_many_spanning(), 0);
@@ -256,10 +264,8 @@ impl Rooms {
             let bytes = room.bytes_against(true);
             is_any_short |= room.is_scarce() || bytes >= room.bound_bytes(Need::Spare);
             used_up += usize::from(room.places.load(Relaxed) <= room.kept.load(Relaxed));
-            if bytes >= room.bound_bytes(Need::Write) {
-                room.full_ticks.fetch_add(1, Relaxed);
-            }
         }
+        self.is_any_down.store(self.by_shard.iter().any(|it| it.is_down.load(Relaxed)), Relaxed);
         self.is_any_short.store(is_any_short, Relaxed);
         used_up > self.by_shard.len() / 4
     }
@@ -317,7 +323,7 @@ mod tests {
     }
 
     #[test]
-    fn full_memory_makes_commands_wait_unless_it_stays_full_or_readers_have_filled_it() {
+    fn full_memory_makes_commands_wait_unless_some_wait_for_keys_or_readers_have_filled_it() {
         let settings = ClientSettings { max_pending: 16, ..ClientSettings::default() };
         let rooms = Rooms::new(1, &settings);
         let [writer, reader] = [true, false].map(|it| UserId::fresh(it).fresh_stream());
@@ -328,15 +334,29 @@ mod tests {
         let reads = begin(reader, 6, &["GET", "a"]);
         assert_eq!([writer, reader].map(has_room), [[true; 3], [true, true, false]]);
         reads.into_iter().for_each(|place| rooms.end(place));
-        let mut writes = begin(writer, 13, &["INCR", "a"]);
-        (1..STUCK_AFTER_TICKS).for_each(|_| _ = rooms.tick());
-        rooms.end(writes.pop().unwrap());
-        rooms.tick();
-        assert_eq!(has_room(writer), [false; 3]);
-        (0..STUCK_AFTER_TICKS).for_each(|_| _ = rooms.tick());
-        assert_eq!(has_room(writer), [true, true, false]);
-        writes.into_iter().for_each(|place| rooms.end(place));
         begin(writer, 12, &["INCR", "a"]);
+        (0..1000).for_each(|_| _ = rooms.tick());
         assert_eq!(has_room(writer), [false; 3]);
+        rooms.set_waits_for_keys(0, true);
+        assert_eq!(has_room(writer), [true, true, false]);
+        rooms.set_waits_for_keys(0, false);
+        assert_eq!(has_room(writer), [false; 3]);
+    }
+
+    #[test]
+    fn transactions_that_may_wait_for_a_dead_shard_keep_nobody_from_a_sound_one() {
+        let settings = ClientSettings { max_pending: 16, ..ClientSettings::default() };
+        let (rooms, stream) = (Rooms::new(2, &settings), StreamId::fresh());
+        let mset = command(&["MSET", "a", "1", "b", "2"]);
+        let sound = (0..12).map(|_| rooms.begin(None, stream, &mset)).max_by_key(|it| it.shard);
+        let sound = sound.unwrap().shard;
+        let has_room_beside = |other| {
+            rooms.set(1 - sound, other, false, false);
+            rooms.tick();
+            rooms.has_room(sound, stream, Need::Write)
+        };
+        assert_eq!([Room::Ample, Room::Down].map(has_room_beside), [false, true]);
+        (0..12).for_each(|_| _ = rooms.begin(Some(sound), stream, &mset));
+        assert!(!has_room_beside(Room::Down));
     }
 }

@@ -248,6 +248,7 @@ impl Shards {
                     News::Room { room, has_lease, is_led_here } => {
                         self.rooms.set(shard, room, has_lease, is_led_here)
                     }
+                    News::WaitsForKeys(is_so) => self.rooms.set_waits_for_keys(shard, is_so),
                     news => dispatcher.handle(time, shard, news),
                 })
             });

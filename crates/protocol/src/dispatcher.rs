@@ -213,7 +213,7 @@ impl<T> Dispatcher<T> {
                 self.coordinator.handle_check(now, shard, check, is_busy, shards)
             }
             News::Age(age) => shards.ages[usize::from(shard)] = age,
-            News::Room { .. } => {}
+            News::Room { .. } | News::WaitsForKeys(_) => {}
             News::Condition { leader, pending } => {
                 let known = &mut shards.known[usize::from(shard)];
                 (known.leader, known.pending) = (leader, pending);

@@ -5,6 +5,7 @@
 //! waiting. A leader that is merely short of capacity is the gateways' concern.
 
 use super::Refusal;
+use super::silence::Silence;
 use crate::credits::Backlog;
 use crate::ids::Now;
 use crate::settings::{ClientSettings, TICK_US};
@@ -14,16 +15,14 @@ const MIN_RETRIES_PER_TICK: usize = 16;
 const FULL_FOR_US: u64 = 1_000_000;
 /// A log that a bulk load has filled has room again after a round trip, and so well within this.
 const STUCK_AFTER_US: u64 = 1_000_000;
-/// Longer than a change of leader takes, during which requests should wait and not fail.
-const SILENT_TICKS: u64 = 3_000_000 / TICK_US;
 /// A leader's word that it serves other keys holds for this long, which is two repeats of a
 /// request.
 const SERVES_FOR_US: u64 = 3_000_000;
-/// So many requests may wait even for a silent leader, and find out when it is back.
+/// So many requests may wait even for a silent leader, so that a light load rides out an outage.
 const PLACES_IN_SILENCE: usize = 16;
-/// See [`Admission::is_stalled`]. With too few, a silence would never end in refusals.
-const STALLED_REQUESTS: usize = 4 * PLACES_IN_SILENCE;
-const STALLED_TICKS: u64 = SILENT_TICKS / 2;
+/// See [`Admission::is_stalled`].
+const STALLED_REQUESTS: usize = 64;
+const STALLED_TICKS: u64 = 1_500_000 / TICK_US;
 /// The rate of answers is a mean over about this many ticks.
 const RATE_TICKS: f32 = 8.0;
 
@@ -33,7 +32,8 @@ pub struct Admission {
     /// among them, so a stalled log holds up only those who need it.
     unanswered: usize,
     /// For how long requests have waited with none answered.
-    silent_ticks: u64,
+    unanswered_ticks: u64,
+    pub silence: Silence,
     full_until_us: u64,
     serves_until_us: u64,
     /// Since when the leader has said that it is full, and has logged nothing of ours.
@@ -59,18 +59,22 @@ impl Admission {
         pending: usize,
         bytes: usize,
     ) -> Option<Refusal> {
-        // A full leader is a reason to refuse only while we have requests pending. With none,
-        // whatever it turned away has since completed, or was an old record that a witness offered.
-        let is_stuck = self.stuck_since_us.is_some_and(|us| now.mono_us >= us + STUCK_AFTER_US);
-        if is_stuck && self.found_full(now) && pending > 0 {
+        if self.stays_full(now, pending) {
             Some(Refusal::LogFull)
-        } else if self.silent_ticks > SILENT_TICKS && self.unanswered >= PLACES_IN_SILENCE {
+        } else if self.silence.is_long() && self.unanswered >= PLACES_IN_SILENCE {
             Some(Refusal::Overloaded)
         } else if pending >= settings.max_pending || bytes >= settings.max_pending_bytes {
             Some(Refusal::TooManyWaiting)
         } else {
             None
         }
+    }
+
+    /// A full leader is a reason to refuse only while we have requests pending. With none, whatever
+    /// it turned away has since completed, or was an old record that a witness offered.
+    pub fn stays_full(&self, now: Now, pending: usize) -> bool {
+        let is_stuck = self.stuck_since_us.is_some_and(|us| now.mono_us >= us + STUCK_AFTER_US);
+        is_stuck && self.found_full(now) && pending > 0
     }
 
     pub fn note_begun(&mut self) {
@@ -84,17 +88,18 @@ impl Admission {
     pub fn note_answer(&mut self) {
         self.note_ended_unanswered();
         self.answers_this_tick += 1;
-        self.silent_ticks = 0;
+        self.unanswered_ticks = 0;
     }
 
     /// So many pending requests are about to go to a new leader.
     pub fn restart(&mut self, pending: usize) {
         *self = Admission { unanswered: pending, rate: self.rate, ..Admission::default() };
+        self.silence.hear();
     }
 
-    /// It has yet to be silent.
+    /// It has yet to leave anything unanswered.
     pub fn note_new_leader(&mut self) {
-        self.silent_ticks = 0;
+        self.unanswered_ticks = 0;
     }
 
     pub fn note_full(&mut self, now: Now) {
@@ -113,7 +118,7 @@ impl Admission {
         self.serves_until_us = now.mono_us + SERVES_FOR_US;
     }
 
-    /// Whether it has said so lately. Its silence or lack of room then tells nothing of other keys.
+    /// Whether it has said so lately. Its delays or lack of room then tells nothing of other keys.
     pub fn serves_other_keys(&self, now: Now) -> bool {
         now.mono_us < self.serves_until_us
     }
@@ -138,14 +143,14 @@ impl Admission {
 
     pub fn backlog(&self) -> Backlog {
         let (unanswered, rate) = (self.unanswered as u64, self.rate * (1_000_000 / TICK_US) as f32);
-        let silent_us = self.silent_ticks * TICK_US;
+        let silent_us = self.unanswered_ticks * TICK_US;
         Backlog { unanswered, rate: rate as u64, silent_us, ..Backlog::default() }
     }
 
     /// Whether many requests have waited for long with none answered. Until a late answer showed
     /// it, a leader that is slow to start costly requests could be sent minutes of them.
     pub fn is_stalled(&self) -> bool {
-        self.silent_ticks >= STALLED_TICKS && self.unanswered >= STALLED_REQUESTS
+        self.unanswered_ticks >= STALLED_TICKS && self.unanswered >= STALLED_REQUESTS
     }
 
     /// Call it before [`Admission::retry_budget`].
@@ -157,17 +162,13 @@ impl Admission {
             self.rate += (self.answers_this_tick as f32 / ticks - self.rate) * weight;
         }
         self.answers_last_tick = std::mem::take(&mut self.answers_this_tick);
-        self.silent_ticks = if self.unanswered > 0 { self.silent_ticks + 1 } else { 0 };
+        self.unanswered_ticks = if self.unanswered > 0 { self.unanswered_ticks + 1 } else { 0 };
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    fn refuses(admission: &Admission, pending: usize) -> bool {
-        admission.refusal(&ClientSettings::default(), Now::default(), pending, 0).is_some()
-    }
 
     #[test]
     fn a_full_log_holds_back_only_a_client_that_has_waited_for_it_in_vain() {
@@ -194,18 +195,5 @@ mod tests {
         };
         let cases = [(100, 1_400_000), (100, 1_500_000), (PLACES_IN_SILENCE, 9_000_000)];
         assert_eq!(cases.map(is_stalled), [false, true, false]);
-    }
-
-    #[test]
-    fn only_a_silence_that_outlasts_a_change_of_leader_turns_requests_away() {
-        let mut admission = Admission::default();
-        admission.restart(1000);
-        let mut refuses_after = |us| {
-            (0..us / TICK_US).for_each(|_| admission.tick());
-            refuses(&admission, 1000)
-        };
-        assert_eq!([2_900_000, 200_000].map(&mut refuses_after), [false, true]);
-        admission.note_answer();
-        assert!(!refuses(&admission, 1000));
     }
 }

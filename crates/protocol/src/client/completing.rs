@@ -58,6 +58,7 @@ impl<T> ShardClient<T> {
             message.body
         {
             self.leader_heard_us = now.mono_us;
+            self.admission.silence.hear();
         }
         match message.body {
             ClientBody::View(view) => {

@@ -37,6 +37,7 @@ mod requests;
 mod role;
 mod sending;
 mod session;
+mod silence;
 mod stuck_keys;
 #[cfg(test)]
 mod tests;

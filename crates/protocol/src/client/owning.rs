@@ -13,6 +13,7 @@ use super::{Outbox, ShardClient};
 use crate::forwarding::{Ending, Forward, ForwardId, OwnersTime, ToGateway, ToOwner};
 use crate::ids::{ClientId, Now};
 use crate::sabotage::{Break, broken};
+use crate::version::Version;
 
 /// What the owner calls a gateway's stream. Each gateway numbers its own. They mostly give a user
 /// the same number, and where they do not, only the users' parts of the session are uneven.
@@ -39,11 +40,19 @@ impl<T> ShardClient<T> {
             ToOwner::Check(..) if !self.hears_leader(now) => {}
             ToOwner::Check(gateway, mut missing) => {
                 missing.retain(|&id| !self.forwarded.contains(&(gateway, id)));
-                let date_ms = now.wall_ms;
+                let (asked, date_ms) = (now, now.wall_ms);
                 let now = OwnersTime { owner: self.session.id().client, us: now.mono_us };
                 out.to_gateways.push((gateway, ToGateway::Working { missing, now, date_ms }));
+                if self.serves_other_keys(asked) && self.settings.version.has(Version::V0_7) {
+                    out.to_gateways.push((gateway, ToGateway::WaitingForKeys));
+                }
             }
         }
+    }
+
+    /// The shard's owner has passed on the leader's word that it serves other keys.
+    pub(crate) fn hear_of_wait_for_keys(&mut self, now: Now) {
+        self.admission.note_waiting_for_keys(now);
     }
 
     /// Runs a forwarded request in this session. Its ending goes to `gateway`, which may be this

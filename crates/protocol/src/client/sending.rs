@@ -216,6 +216,7 @@ impl<T> ShardClient<T> {
     pub fn tick(&mut self, now: Now, out: &mut Outbox<T>) {
         self.session.tick();
         self.admission.tick();
+        self.admission.silence.tick(!self.pending.is_empty());
         self.probe_reserve(out);
         self.tidy();
         if self.view.is_none() && !self.pending.is_empty() {

@@ -203,7 +203,7 @@ fn writes_behind_slow_ones_are_answered_at_their_deadline_and_not_in_their_turn(
         client.tick(now, &mut out);
     }
     assert!(out.done.is_empty());
-    let unsent = client.backlog().unsent as usize;
+    let unsent = client.backlog(NOW).unsent as usize;
     assert!((1..WRITES - 1_000).contains(&unsent), "{unsent} wait for credit");
     client.tick(Now { mono_us: deadline_us, ..NOW }, &mut out);
     assert_eq!(out.done.len(), WRITES);

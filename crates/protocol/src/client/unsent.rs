@@ -80,10 +80,13 @@ impl<T> ShardClient<T> {
         }
     }
 
-    pub(crate) fn backlog(&self) -> Backlog {
+    pub(crate) fn backlog(&self, now: Now) -> Backlog {
         let backlog = self.admission.backlog();
         let unsent = backlog.unanswered.min(self.unsent.requests.len() as u64);
         let unanswered = backlog.unanswered.saturating_sub(self.users.readers_requests() as u64);
+        // Requests that wait for their keys are in no queue that others would have to pass through.
+        let are_parked = self.serves_other_keys(now) && !self.answers.are_late(now.mono_us);
+        let unanswered = if are_parked { unanswered.min(unsent) } else { unanswered };
         Backlog { unanswered, unsent, ..backlog }
     }
 
@@ -91,11 +94,21 @@ impl<T> ShardClient<T> {
     /// for costly work, or any queue in a node of release 0.5.0.
     pub(crate) fn lags(&self, now: Now) -> bool {
         (self.answers.are_late(now.mono_us) || self.admission.is_stalled())
-            && !self.admission.serves_other_keys(now)
+            && !self.serves_other_keys(now)
     }
 
-    /// Whether it refuses whatever it is given, because the leader is silent or has no room.
+    /// Whether the leader has lately said that a request waits only for its own keys.
+    pub(crate) fn serves_other_keys(&self, now: Now) -> bool {
+        self.admission.serves_other_keys(now)
+    }
+
+    /// Has the shard's two sessions agree on how long the leader has been silent.
+    pub(crate) fn share_silence(&mut self, other: &mut ShardClient<T>) {
+        self.admission.silence.share(&mut other.admission.silence);
+    }
+
+    /// Whether there is no use in waiting for room, because the leader is silent or has none.
     pub(crate) fn is_down(&self, now: Now) -> bool {
-        self.admission.refusal(&self.settings, now, self.pending.len().min(1), 0).is_some()
+        self.admission.silence.is_long() || self.admission.stays_full(now, self.pending.len())
     }
 }

@@ -71,6 +71,8 @@ pub enum ToGateway {
     },
     /// How much more the gateway should forward in the next tick.
     Room(Room),
+    /// Follows the answer to a check: some requests wait for their keys, and others are served.
+    WaitingForKeys,
 }
 
 /// What became of one copy of a forwarded request.

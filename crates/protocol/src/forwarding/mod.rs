@@ -352,7 +352,7 @@ impl<T> Forwarder<T> {
         }
         match message {
             ToGateway::Ended(id, ending) => self.end_copy(now, id, false, ending, out),
-            ToGateway::Room(_) => {}
+            ToGateway::Room(_) | ToGateway::WaitingForKeys => {}
             ToGateway::Working { missing, now: OwnersTime { owner, us }, date_ms } => {
                 if self.owner.node() == Some(from) {
                     let timeout_us = self.settings.give_up_after_us;

@@ -278,6 +278,9 @@ impl<T> Sessions<T> {
             Forwarding::ToGateway(ToGateway::Room(room)) if self.forwarder.is_owner(from) => {
                 self.intake.hear_owner(now.mono_us, room)
             }
+            Forwarding::ToGateway(ToGateway::WaitingForKeys) => {
+                self.plain.hear_of_wait_for_keys(now)
+            }
             Forwarding::ToGateway(message) => self.forwarder.handle(now, from, message, out),
         }
         self.run_local_copies(now, out);
@@ -348,6 +351,7 @@ impl<T> Sessions<T> {
         self.plain.ask_for_age(now, out);
         self.plain.ask_for_leaders_clock(now, out);
         self.steps.tick(now, out);
+        self.plain.share_silence(&mut self.steps);
         self.forwarder.tick(now, out);
         self.run_local_copies(now, out);
         self.share_room(now, out);
@@ -356,8 +360,8 @@ impl<T> Sessions<T> {
     fn share_room(&mut self, now: Now, out: &mut Outbox<Token<T>>) {
         let Sessions { plain, steps, forwarder, .. } = self;
         let may_tell = plain.settings_mut().version.has(Version::V0_7);
-        let own = Backlog { is_lagging: plain.lags(now), ..plain.backlog() };
-        let mut backlog = own.and(Backlog { silent_us: 0, ..steps.backlog() });
+        let own = Backlog { is_lagging: plain.lags(now), ..plain.backlog(now) };
+        let mut backlog = own.and(Backlog { silent_us: 0, ..steps.backlog(now) });
         if !may_tell {
             // No owner says how much room it has, so the gateway judges by its own requests.
             backlog = backlog.and(forwarder.backlog(now));
@@ -379,6 +383,11 @@ impl<T> Sessions<T> {
             has_lease: self.local.has_lease(),
             is_led_here: self.leader() == own,
         })
+    }
+
+    /// Whether the leader has lately said that a request waits only for its own keys.
+    pub(crate) fn serves_other_keys(&self, now: Now) -> bool {
+        self.plain.serves_other_keys(now)
     }
 
     /// See [`ClientSettings::most_credit`].

@@ -107,6 +107,9 @@ pub enum News {
         /// This node is the shard's leader.
         is_led_here: bool,
     },
+    /// Whether requests wait for their keys in a leader that serves others. It is sent when that
+    /// changes, and is for the gateway too.
+    WaitsForKeys(bool),
     /// Sent at a tick, if either has changed.
     Condition {
         /// See [`Sessions::leader`].

@@ -27,6 +27,8 @@ pub struct Client<T> {
     is_unfinished: bool,
     /// The last [`News::Condition`].
     reported: (Option<NodeId>, usize),
+    /// The last [`News::WaitsForKeys`].
+    waits_for_keys: bool,
     detour: Detour,
     pub(super) joins: Joins<T>,
 }
@@ -46,6 +48,7 @@ impl<T> Worker<T> {
                     watched,
                     is_unfinished,
                     reported,
+                    waits_for_keys: false,
                     detour,
                     joins,
                 };
@@ -211,6 +214,10 @@ impl<T> Worker<T> {
         self.step_sessions(host, shard, |sessions, now, out| sessions.tick(now, out));
         let Some(client) = self.clients.get_mut(shard) else { return };
         client.sessions.take_room().into_iter().for_each(|news| host.report(shard, news));
+        let waits_for_keys = client.sessions.serves_other_keys(self.time.now);
+        if std::mem::replace(&mut client.waits_for_keys, waits_for_keys) != waits_for_keys {
+            host.report(shard, News::WaitsForKeys(waits_for_keys));
+        }
         if let Some(question) = client.detour.take_question(self.time.now.mono_us) {
             let own = self.own.map(|(node, _)| node);
             for node in client.sessions.possible_relays().filter(|&node| Some(node) != own) {

@@ -214,7 +214,7 @@ impl Message {
                 Forwarding::ToOwner(ToOwner::Check(..)) => Kind::Check,
                 Forwarding::ToGateway(ToGateway::Ended(..)) => Kind::Ended,
                 Forwarding::ToGateway(ToGateway::Working { .. }) => Kind::Working,
-                Forwarding::ToGateway(ToGateway::Room(_)) => Kind::Room,
+                Forwarding::ToGateway(ToGateway::Room(_) | ToGateway::WaitingForKeys) => Kind::Room,
             },
             Message::Answer(_, _, answer) => match answer.body {
                 ClientBody::Executed { .. } => Kind::Executed,

@@ -2,6 +2,7 @@
 //! Replication and its faults are the simulator's business.
 
 mod refusals;
+mod room;
 mod stories;
 mod timeouts;
 
