@@ -8,7 +8,8 @@
 //! The threads wake by the clock, and share the sockets between them. None begins to work until all
 //! have read, so it makes no difference which of them read a request. The last to end its work has
 //! the log synced, and writes the links. So what is read in a round is answered in the same round.
-//! No thread waits for the others to read for more than half a round.
+//! No thread waits for the others to read for more than half a round, and none waits at all for one
+//! that has been slow to wake from that wait.
 //!
 //! A node with little to do has no rounds. Listeners then wait for its sockets, and a worker's
 //! thread is woken as soon as it has input.
@@ -68,7 +69,8 @@ struct State {
     /// The latest to have begun, and when it was due.
     round: Round,
     beat: Option<Instant>,
-    /// How many threads have yet to end their reading in it, and their work.
+    /// How many threads are reading in it, and how many have gone on to work. One that sleeps in
+    /// between is neither, since a virtual core that has gone idle may be milliseconds in waking.
     reading: usize,
     working: usize,
     /// The latest round whose reading has ended, and when.
@@ -172,7 +174,7 @@ impl Pacer {
                 return None;
             }
             let due = state.beat.map_or(now, |beat| beat + length);
-            let is_open = state.round > last && state.working > 0;
+            let is_open = state.round > last && state.reading + state.working > 0;
             let late = due + LATE_AFTER_ROUNDS * length;
             if now >= due && has_sockets || now >= late {
                 state.round = state.round.next();
@@ -186,7 +188,6 @@ impl Pacer {
                 continue;
             }
             state.reading += 1;
-            state.working += 1;
             return Some(state.round);
         }
     }
@@ -204,6 +205,7 @@ impl Pacer {
             });
             self.has_been_read.wait_while_for(&mut state, |it| it.read < round, patience);
         }
+        state.working += usize::from(state.round == round);
         if state.read < round {
             (state.read, state.read_at) = (round, Some(Instant::now()));
             self.read.store(round.0, Relaxed);
@@ -220,9 +222,9 @@ impl Pacer {
 
     /// The thread has queued its saves and messages.
     ///
-    /// If it is the last of its round, or the next has begun, it must see to the log and then write
-    /// the links, and is told how long it may take over the log. A witness's answer gains a round
-    /// by that, but each of a write's three to five hops loses the time.
+    /// If no other is at work in its round, or the next has begun, it must see to the log and then
+    /// write the links, and is told how long it may take over the log. A witness's answer gains a
+    /// round by that, but each of a write's three to five hops loses the time.
     pub fn end_work(&self, round: Round) -> Option<Duration> {
         let mut state = self.state.lock();
         state.working -= usize::from(state.round == round);
@@ -307,12 +309,23 @@ mod tests {
         let (stuck, first) = (join(&pacer), join(&pacer));
         pacer.state.lock().tempo.round = Duration::from_millis(1);
         pacer.end_reading(first);
-        assert_eq!(pacer.end_work(first), None);
+        assert_eq!(pacer.end_work(first), Some(Duration::from_micros(250)));
         let second = pacer.begin_round(first, false).unwrap();
         pacer.end_reading(second);
         pacer.end_reading(stuck);
         assert_eq!(pacer.end_work(stuck), Some(Duration::from_micros(250)));
         assert!(second > first && pacer.end_work(second).is_some());
+    }
+
+    #[test]
+    fn the_links_do_not_wait_for_a_thread_that_has_yet_to_begin_its_work() {
+        let pacer = busy_pacer(NEVER);
+        let (round, late) = (join(&pacer), join(&pacer));
+        pacer.state.lock().read = round;
+        pacer.end_reading(round);
+        assert!(pacer.end_work(round).is_some());
+        pacer.end_reading(late);
+        assert!(pacer.end_work(late).is_some());
     }
 
     #[test]
