@@ -15,19 +15,12 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::affinity::{Affinity, run_on_any_core};
-use crate::thread_times::thread_cpu_time;
-use crate::{Effort, Pacer, has_one_core};
+use crate::stuck::{Circumstances, LOOK_EVERY, Sighting};
+use crate::tempo::cores;
+use crate::thread_times::{ThreadProbe, thread_cpu_time};
+use crate::{Effort, Pacer, whole_cores};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
-const LOOK_EVERY: Duration = Duration::from_millis(4);
-/// A thread is stuck once one job has taken it this long. Until then it has probably only lost its
-/// core, and one more thread would make that worse.
-const STUCK_AFTER: Duration = Duration::from_millis(50);
-/// So many rounds are enough if no other thread is left to read the sockets.
-const STUCK_AFTER_ROUNDS: u32 = 6;
-/// On one core a busy thread's jobs take tens of milliseconds, and a spare would only slow them.
-/// It must still come well before the followers miss this node's pulses.
-const STUCK_ON_ONE_CORE_AFTER: Duration = Duration::from_millis(100);
 const SPARE_FOR: Duration = Duration::from_secs(10);
 /// Scripts recurse on the thread's own stack.
 const STACK_BYTES: usize = 8 << 20;
@@ -55,19 +48,8 @@ struct Holder {
     thread: Thread,
     /// It rises as the thread begins or ends a job, so it is odd during one.
     steps: Arc<AtomicU64>,
-    /// The last value of that which was seen, and when it first was.
-    seen: (u64, Instant),
-}
-
-impl Holder {
-    /// For how long it has been seen in its present job, if it has one.
-    fn job_time(&mut self, now: Instant) -> Duration {
-        let steps = self.steps.load(Relaxed);
-        if steps != self.seen.0 {
-            self.seen = (steps, now);
-        }
-        if steps % 2 == 1 { now - self.seen.1 } else { Duration::ZERO }
-    }
+    seen: Sighting,
+    probe: ThreadProbe,
 }
 
 /// A thread's place in its crew, for one round.
@@ -163,17 +145,18 @@ impl Crew {
     }
 
     fn replace_the_stuck(self: &Arc<Crew>) {
-        let (round, now) = (self.pacer.round(), Instant::now());
-        let (few_rounds, mut state) = (STUCK_AFTER_ROUNDS * round, self.state.lock());
-        let shortest = state.seats.iter_mut().flatten().map(|it| it.job_time(now)).min();
-        drop(state);
-        let patience = match round.is_zero() {
-            true => STUCK_AFTER,
-            false if has_one_core() => STUCK_ON_ONE_CORE_AFTER,
-            false if shortest >= Some(few_rounds) => few_rounds,
-            false => few_rounds.max(STUCK_AFTER),
+        let (round, mut state) = (self.pacer.round(), self.state.lock());
+        let look = |holder: &mut Holder| {
+            holder.seen.look(holder.steps.load(Relaxed), || holder.probe.ran());
+            holder.seen.time
         };
-        self.vacate(|holder| holder.job_time(now) >= patience);
+        let shortest_job = state.seats.iter_mut().flatten().map(look).min().unwrap_or_default();
+        drop(state);
+        let (has_one_core, idle_cores) = (whole_cores() == 1, cores().1);
+        let node = Circumstances { round, shortest_job, has_one_core, idle_cores };
+        self.vacate(|&mut Holder { seen, probe, .. }| {
+            node.call_for_a_spare(seen, || (probe.ran(), probe.is_runnable()))
+        });
     }
 
     fn vacate(self: &Arc<Crew>, mut is_leaving: impl FnMut(&mut Holder) -> bool) {
@@ -217,13 +200,15 @@ pub struct Member {
     affinity: Affinity,
     /// The thread's processor time at the end of its last round.
     ran: Duration,
+    /// When it began its present one.
+    began: Instant,
 }
 
 impl Member {
     fn new(crew: Arc<Crew>) -> Member {
         run_on_any_core();
         let (affinity, ran) = (Affinity::of_this_thread(), thread_cpu_time());
-        Member { crew, is_spare: true, steps: Arc::default(), affinity, ran }
+        Member { crew, is_spare: true, steps: Arc::default(), affinity, ran, began: Instant::now() }
     }
 
     /// Its seat, for which it may have to wait. If there is none, the thread must end.
@@ -238,7 +223,8 @@ impl Member {
                 state.seats[number].get_or_insert_with(|| Holder {
                     thread: thread::current(),
                     steps: self.steps.clone(),
-                    seen: (0, Instant::now()),
+                    seen: Sighting::default(),
+                    probe: ThreadProbe::of_this_thread(),
                 });
                 return Some(Seat { number, of: state.seats.len(), seating: state.seating });
             }
@@ -283,9 +269,20 @@ impl Member {
         result
     }
 
-    /// What the thread has done since the last call. It has been at work since it `began`.
-    pub fn measure(&mut self, began: Instant) -> Effort {
-        let now = Instant::now();
+    /// The thread has woken, and sets to work now.
+    pub fn begin(&mut self) -> Instant {
+        self.began = Instant::now();
+        self.began
+    }
+
+    /// The least processor time that it can have had since `then`, which is after it began.
+    pub fn has_run_since(&self, then: Instant) -> Duration {
+        (thread_cpu_time() - self.ran).saturating_sub(then - self.began)
+    }
+
+    /// What the thread has done since the last call.
+    pub fn measure(&mut self) -> Effort {
+        let (began, now) = (self.began, Instant::now());
         let waited = self.affinity.review(now);
         let before = std::mem::replace(&mut self.ran, thread_cpu_time());
         Effort { ran: self.ran - before, held: now - began, waited, useful: Duration::ZERO }

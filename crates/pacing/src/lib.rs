@@ -10,6 +10,7 @@ mod affinity;
 mod crew;
 mod pacer;
 mod shares;
+mod stuck;
 mod tempo;
 mod thread_times;
 mod uptime;
@@ -19,7 +20,7 @@ pub use self::affinity::{Affinity, allowed_cores, keep_threads_to_cores, run_on_
 pub use self::crew::{Crew, Member, Seat};
 pub use self::pacer::{Pacer, Round};
 pub use self::shares::map_shares;
-pub use self::tempo::{Effort, has_one_core, set_cores};
+pub use self::tempo::{Effort, set_cores, whole_cores};
 pub use self::thread_times::{cpu_time, note_yielding_thread, thread_cpu_time, yielding_cpu_time};
 pub use self::uptime::{Uptime, time_awake};
 pub use self::waits::{Wait, WaitCounts};

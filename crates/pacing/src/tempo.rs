@@ -62,9 +62,13 @@ pub fn set_cores(all: f32, idle: f32) {
     IDLE_CORES.store(idle.to_bits(), Relaxed);
 }
 
-/// Whether all of the process's threads take turns on one core.
-pub fn has_one_core() -> bool {
-    cores().0 <= 1.0
+/// How many of the process's threads can run at once.
+pub fn whole_cores() -> usize {
+    whole(cores().0)
+}
+
+fn whole(cores: f32) -> usize {
+    (cores.ceil() as usize).max(1)
 }
 
 /// All of them, and the idle ones.
@@ -154,8 +158,8 @@ impl Tempo {
         }
         self.round = if has_rounds { self.round_of(batch_interval) } else { Duration::ZERO };
 
-        // On one core a second thread would only take turns with the first, in the middle of jobs.
-        let most_threads = if has_one_core() { 1 } else { most_threads };
+        // More threads than cores would only take turns, in the middle of jobs.
+        let most_threads = most_threads.min(whole(load.all_cores));
         let with_cores = (ran + load.idle_cores + 0.5).round().max(2.0) as usize;
         self.review_threads(load.elapsed, most_threads.min(with_cores));
     }
@@ -255,6 +259,16 @@ mod tests {
         let phases = [(40, 0.5), (1, 1.0), (1, 2.0), (40, 2.5), (15, 0.5), (30, 0.5)];
         let threads = phases.map(|(reviews, cores)| after(tempo, reviews, busy(cores)).1);
         assert_eq!(threads, [1, 2, 3, 3, 3, 1]);
+    }
+
+    #[test]
+    fn a_node_has_no_more_threads_than_cores() {
+        let threads = [1.0, 2.0, 4.0].map(|all_cores| {
+            let crew = Effort { held: 4 * REVIEW.mul_f32(all_cores), ..busy(all_cores).crew };
+            let load = Load { crew, all_cores, idle_cores: 0.1, ..busy(0.0) };
+            after(&mut Tempo::default(), 40, load).1
+        });
+        assert_eq!(threads, [1, 2, 4]);
     }
 
     #[test]

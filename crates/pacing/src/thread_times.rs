@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use nix::time::ClockId;
+use nix::unistd::{Pid, gettid};
 use parking_lot::Mutex;
 
 #[derive(Clone, Copy, Default)]
@@ -52,6 +53,37 @@ impl ThreadClock {
     }
 }
 
+/// Lets any thread look at the one that made it.
+#[derive(Clone, Copy)]
+pub struct ThreadProbe {
+    id: Pid,
+    clock: ClockId,
+}
+
+impl ThreadProbe {
+    pub fn of_this_thread() -> ThreadProbe {
+        ThreadProbe { id: gettid(), clock: clock_of_this_thread() }
+    }
+
+    /// Its processor time.
+    pub fn ran(self) -> Duration {
+        read_clock(self.clock)
+    }
+
+    /// Whether it has a core, or waits only for one. False where the kernel does not tell.
+    pub fn is_runnable(self) -> bool {
+        let status = std::fs::read_to_string(format!("/proc/self/task/{}/stat", self.id));
+        status.is_ok_and(|it| it.rsplit_once(") ").is_some_and(|it| it.1.starts_with('R')))
+    }
+}
+
+fn clock_of_this_thread() -> ClockId {
+    let mut clock = 0;
+    // SAFETY: the thread exists, and the call writes only that integer.
+    assert_eq!(unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &mut clock) }, 0);
+    ClockId::from_raw(clock)
+}
+
 /// The processor time that this process has used.
 pub fn cpu_time() -> Duration {
     read_clock(ClockId::CLOCK_PROCESS_CPUTIME_ID)
@@ -62,10 +94,7 @@ static YIELDING: Mutex<Vec<ClockId>> = Mutex::new(Vec::new());
 
 /// Says that the calling thread has a low priority, and lasts as long as the process.
 pub fn note_yielding_thread() {
-    let mut clock = 0;
-    // SAFETY: the thread exists, and the call writes only that integer.
-    assert_eq!(unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &mut clock) }, 0);
-    let (clock, mut clocks) = (ClockId::from_raw(clock), YIELDING.lock());
+    let (clock, mut clocks) = (clock_of_this_thread(), YIELDING.lock());
     if !clocks.contains(&clock) {
         clocks.push(clock);
     }

@@ -1,18 +1,20 @@
 //! Takes workers through one round, on the calling thread.
 //!
-//! A worker often has only a request or two in a round. So a thread runs the sessions of all the
-//! workers that it can get, and then their replicas, and hands the dispatcher, each link and the
-//! log one batch after each part.
+//! A worker often has only a request or two in a round. So a thread runs the sessions of all its
+//! own workers, and then their replicas, and hands the dispatcher, each link and the log one batch
+//! after each part. Only then does it help with the others, one at a time. If it took those at
+//! once, the first thread to wake would hold every worker, and the rest would find nothing to do.
 //!
 //! Invariant: a worker stays locked until its output has been handed over. Otherwise its next
 //! thread could answer a repeated write before the first copy's record was on its way to the disk.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use onetrip_commands::Executor;
-use onetrip_pacing::{Effort, Member, Round, Seat, has_one_core};
+use onetrip_pacing::{Effort, Member, Round, Seat, whole_cores};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
@@ -21,7 +23,7 @@ use super::round::ThreadState;
 use super::worker::Worker;
 use super::worker_time::WorkerTime;
 
-/// A worker's replicas take at least this long if they run a costly request.
+/// A worker's replicas take at least this much processor time if they run a costly request.
 const COSTLY_FROM: Duration = Duration::from_millis(1);
 /// In a longer round than this, the first workers' output does not wait for the last.
 const DISPATCH_EVERY: Duration = Duration::from_millis(1);
@@ -121,16 +123,26 @@ impl<'a> Shift<'a> {
         self.jobs.len()
     }
 
-    /// Runs those of the workers that no other thread has, or has had in this `round`. Says whether
-    /// any has left work behind.
-    pub fn work(
+    /// Runs the workers that no other thread has, or has had in this `round`. Says whether any has
+    /// left work behind.
+    pub fn work_in_round(&mut self, member: &Member, round: Option<Round>, seat: Seat) -> bool {
+        self.work(member, round, seat.own(self.workers()), seat.own_first(self.workers()))
+    }
+
+    /// The same for only these workers, and whenever they have input.
+    pub fn work_on(&mut self, member: &Member, own: Range<usize>) -> bool {
+        self.work(member, None, own.clone(), own)
+    }
+
+    fn work(
         &mut self,
         member: &Member,
         round: Option<Round>,
+        own: Range<usize>,
         workers: impl Iterator<Item = usize> + Clone,
     ) -> bool {
         self.now = Instant::now();
-        let has_more = member.watched(|| self.run_sessions(round, workers.clone()));
+        let mut has_more = member.watched(|| self.run_sessions(round, own.clone()));
         let (mut is_due, began, mut dispatched) = (false, self.now, self.now);
         let (turns, first) = (workers.enumerate(), std::mem::take(&mut self.cut_after));
         for (turn, number) in turns.clone().skip(first).chain(turns.take(first)) {
@@ -138,8 +150,12 @@ impl<'a> Shift<'a> {
                 (self.cut_after, is_due) = (turn, true);
                 break;
             }
+            if !own.contains(&number) {
+                member.watched(|| self.dispatch());
+                has_more |= member.watched(|| self.run_sessions(round, number..number + 1));
+            }
             if let Some(progress) = self.take(number).filter(|it| it.is_half_done) {
-                is_due |= member.watched(|| self.run_replicas(progress));
+                is_due |= member.watched(|| self.run_replicas(member, progress));
                 if self.now > dispatched + DISPATCH_EVERY {
                     member.watched(|| self.dispatch());
                     dispatched = self.now;
@@ -159,7 +175,7 @@ impl<'a> Shift<'a> {
     }
 
     /// A replica may wait for the disk, so the sessions' output is handed over before any runs.
-    fn run_sessions(&mut self, round: Option<Round>, workers: impl Iterator<Item = usize>) -> bool {
+    fn run_sessions(&mut self, round: Option<Round>, workers: Range<usize>) -> bool {
         let (is_log_behind, mut has_more) = (self.host.disk.is_log_behind(), false);
         let (mut locked, mut latest) = (SmallVec::<[_; 16]>::new(), None);
         for number in workers {
@@ -175,20 +191,24 @@ impl<'a> Shift<'a> {
             locked.push(sessions);
             self.hold(progress, false);
         }
-        latest.inspect(|&time| self.thread.hand_over_outcomes(time));
-        drop(locked);
-        self.dispatch();
+        if let Some(time) = latest {
+            self.thread.hand_over_outcomes(time);
+            drop(locked);
+            self.dispatch();
+        }
         has_more
     }
 
     /// True if they have more to do at once.
-    fn run_replicas(&mut self, mut progress: MutexGuard<'a, Progress>) -> bool {
+    fn run_replicas(&mut self, member: &Member, mut progress: MutexGuard<'a, Progress>) -> bool {
         progress.is_half_done = false;
         let is_due = progress.worker.run_replicas(&mut self.thread);
         // Costly requests get only a share of a thread, so they would never fill this one.
+        // That share goes by the clock, so a cheap script that loses its core uses it up too.
         let executor = &self.thread.executor;
         let is_costly = self.now.elapsed() > COSTLY_FROM
-            && !(executor.has_time_for_heavy() && executor.has_time_for_long());
+            && !(executor.has_time_for_heavy() && executor.has_time_for_long())
+            && member.has_run_since(self.now) > COSTLY_FROM;
         self.hold(progress, is_costly);
         is_due
     }
@@ -199,13 +219,21 @@ impl<'a> Shift<'a> {
         // On one core, a thread of its own would leave a busy worker less time, not more.
         let is_hot = progress.is_hot_after(self.now - before, self.on_core, self.now)
             && self.seats <= HOT_AMONG_SEATS
-            && !has_one_core();
+            && whole_cores() > 1;
         let number = progress.worker.number;
-        if (is_hot || is_costly) && self.apart().is_none_or(|apart| apart == number) {
+        if (is_hot || is_costly)
+            && self.apart().map_or_else(|| self.has_room_apart(), |it| it == number)
+        {
             self.jobs[number].is_apart.store(true, Relaxed);
             self.apart = Some((number, self.now));
         }
         self.held.push(progress);
+    }
+
+    /// Even on one core, one worker's scripts need not hold up the sockets.
+    fn has_room_apart(&self) -> bool {
+        let apart = self.jobs.iter().filter(|job| job.is_apart.load(Relaxed)).count();
+        apart < (whole_cores() - 1).max(1)
     }
 
     fn dispatch(&mut self) {

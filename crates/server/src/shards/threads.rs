@@ -5,8 +5,10 @@
 //! begin. So a thread that is late, or has a busy worker, holds up only the job in its hands.
 //!
 //! A worker that would make every round long is *set apart*: its thread leaves the rounds, and runs
-//! only that worker until it has calmed down.
+//! only that worker until it has calmed down. Such threads leave a core for the rounds, so scripts
+//! cannot starve the sockets by taking one thread's share on each of many.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -64,12 +66,12 @@ impl Thread<'_> {
 
     fn take_part(&mut self, round: Round, seat: Seat) {
         let Thread { member, shift, pool, pacer, disk } = self;
-        let began = Instant::now();
+        member.begin();
         pool.read(round, seat);
         pacer.end_reading(round);
 
         let read = Instant::now();
-        let mut is_behind = shift.work(member, Some(round), seat.own_first(shift.workers()));
+        let mut is_behind = shift.work_in_round(member, Some(round), seat);
         Wait::Worker.record(read.elapsed());
 
         let mut has_written = false;
@@ -77,7 +79,7 @@ impl Thread<'_> {
             member.watched(|| disk.write_log_within(time_for_log));
             // What has waited for the sync, such as a follower's answer, then leaves in this round.
             if pacer.is_light() {
-                is_behind = shift.work(member, None, seat.own_first(shift.workers()));
+                is_behind = shift.work_in_round(member, None, seat);
                 disk.wake_log();
             }
             has_written = pool.write(Output::Link, seat);
@@ -85,18 +87,18 @@ impl Thread<'_> {
         has_written |= pool.write(Output::Replies, seat);
         // A backlog must not hurry the rounds, or it would multiply the packets too.
         while is_behind && shift.apart().is_none() && pacer.is_in_time(round) {
-            is_behind = shift.work(member, None, seat.own_first(shift.workers()));
+            is_behind = shift.work_in_round(member, None, seat);
             disk.wake_log();
         }
-        let effort = member.measure(began);
+        let effort = member.measure();
         shift.note_effort(effort);
         member.count(Effort { useful: effort.ran * u32::from(has_written), ..effort });
     }
 
     /// On a quiet node, each seat has workers of its own, and the listeners write for them.
     fn work_when_woken(&mut self, seat: Seat) {
-        let (began, own) = (Instant::now(), seat.own(self.shift.workers()));
-        let (is_behind, effort) = self.work_outside_rounds(began, own.clone());
+        let (began, own) = (self.member.begin(), seat.own(self.shift.workers()));
+        let (is_behind, effort) = self.work_outside_rounds(own.clone());
         self.member.count(effort);
         if !is_behind && self.shift.apart().is_none() {
             let (has_input, due_in) = self.shift.await_input(own, || self.member.has(seat));
@@ -107,8 +109,8 @@ impl Thread<'_> {
     fn work_apart(&mut self, number: usize) {
         self.member.leave_seat();
         while self.shift.calm_for() < APART_FOR && !self.member.is_stopping() {
-            let began = Instant::now();
-            if let (false, _) = self.work_outside_rounds(began, number..number + 1) {
+            let began = self.member.begin();
+            if let (false, _) = self.work_outside_rounds(number..number + 1) {
                 let (has_input, due_in) = self.shift.await_input(number..number + 1, || true);
                 self.pacer.wait_for_work(began, has_input, due_in);
             }
@@ -118,14 +120,10 @@ impl Thread<'_> {
     }
 
     /// Says whether input was left behind.
-    fn work_outside_rounds(
-        &mut self,
-        began: Instant,
-        workers: impl Iterator<Item = usize> + Clone,
-    ) -> (bool, Effort) {
-        let is_behind = self.shift.work(&self.member, None, workers);
+    fn work_outside_rounds(&mut self, workers: Range<usize>) -> (bool, Effort) {
+        let is_behind = self.shift.work_on(&self.member, workers);
         self.disk.wake_log();
-        let effort = self.member.measure(began);
+        let effort = self.member.measure();
         Wait::Worker.record(effort.held);
         self.shift.note_effort(effort);
         (is_behind, effort)

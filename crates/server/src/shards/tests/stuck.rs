@@ -5,6 +5,7 @@ use onetrip_protocol::calendar::{Calendar, offset_ms};
 use onetrip_protocol::node::{BootstrapConfig, Member, MemberState};
 
 use super::*;
+use crate::shards::shift::{Job, Shift};
 
 fn start_clients(nodes: &[Arc<Shards>], peers: Vec<Peer>) {
     let member = |Peer { node: id, region, address, .. }| Member {
@@ -77,6 +78,29 @@ async fn commands_run_after<T>(stick: impl FnOnce(&Arc<Shards>) -> T) {
     assert_eq!(run(["GET", "gold"]).await, Reply::Bulk("2".into()));
     drop(stuck);
     nodes.iter().for_each(|shards| shards.stop());
+}
+
+#[test]
+fn a_thread_that_gets_stuck_while_it_helps_another_holds_none_of_its_own_workers() {
+    let dir = tempfile::tempdir().unwrap();
+    let shards = start_empty(dir.path(), 0, 1, 2);
+    shards.threads.stop();
+    let (host, sessions) = (shards.host.clone(), &shards.host.sessions);
+    let (jobs, others) = ([0, 1].map(|number| Job::new(&host, number)), sessions[1].lock());
+    let before_us = sessions[0].lock().last_round_us;
+    let as_first_of_two = move |mut member: onetrip_pacing::Member| {
+        let mut shift = Shift::new(&host, &jobs);
+        while let Some(mut seat) = member.take_seat() {
+            seat.of = 2;
+            shift.work_in_round(&member, None, seat);
+            thread::park_timeout(Duration::from_millis(10));
+        }
+    };
+    let crew = Crew::start(Arc::default(), 1, || {}, as_first_of_two).unwrap();
+    eventually(|| sessions[0].try_lock().is_some_and(|it| it.last_round_us > before_us));
+    drop(others);
+    crew.stop();
+    shards.stop();
 }
 
 #[test]
