@@ -88,6 +88,23 @@ impl<'a> Writer<'a> {
     }
 }
 
+/// The room for unpacked text, which is filled from its start. With a vector, each few characters
+/// would cost a call of `memmove`.
+pub struct Text<'a> {
+    pub room: &'a mut [u8],
+    pub filled: usize,
+}
+
+impl Text<'_> {
+    /// Appends the lowest `count` bytes of `characters`. It needs room for all eight.
+    #[inline(always)]
+    pub fn put(&mut self, characters: u64, count: usize) -> Option<()> {
+        *self.room.get_mut(self.filled..)?.first_chunk_mut()? = characters.to_le_bytes();
+        self.filled += count;
+        Some(())
+    }
+}
+
 pub struct Reader<'a> {
     bytes: &'a [u8],
     /// How many have been read. Those beyond the end are zeros.
@@ -129,28 +146,22 @@ impl<'a> Reader<'a> {
         None
     }
 
-    /// Appends a word and returns its length, unless that would take `output` beyond `most`.
+    /// Appends a word and returns its length, unless it does not fit.
     #[inline(always)]
-    pub fn take_word(
-        &mut self,
-        alphabet: &Alphabet,
-        output: &mut Vec<u8>,
-        most: usize,
-    ) -> Option<usize> {
-        let length = self.take_length().filter(|it| output.len() + it <= most)?;
-        let (end, mask) = (output.len() + length, (1 << alphabet.bits) - 1);
-        let after = self.bits + length * alphabet.bits;
-        while output.len() < end {
-            let (mut bits, mut group) = (self.peek(), [0; GROUP]);
-            for character in &mut group {
-                *character = alphabet.characters[usize::from((bits & mask) as u8)];
+    pub fn take_word(&mut self, alphabet: &Alphabet, output: &mut Text) -> Option<usize> {
+        let (length, mask) = (self.take_length()?, (1 << alphabet.bits) - 1);
+        let mut left = length;
+        while left > 0 {
+            let (mut bits, mut group) = (self.peek(), 0);
+            for at in 0..GROUP {
+                group |=
+                    u64::from(alphabet.characters[usize::from((bits & mask) as u8)]) << (8 * at);
                 bits >>= alphabet.bits;
             }
-            output.extend_from_slice(&group);
-            self.bits += GROUP * alphabet.bits;
+            let count = left.min(GROUP);
+            output.put(group, count)?;
+            (self.bits, left) = (self.bits + count * alphabet.bits, left - count);
         }
-        output.truncate(end);
-        self.bits = after;
         Some(length)
     }
 

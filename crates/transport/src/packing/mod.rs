@@ -29,7 +29,7 @@ use std::sync::LazyLock;
 use memchr::memmem::Finder;
 use onetrip_protocol::codec::{put_varint, take_varint};
 
-use self::bits::{Reader, Writer};
+use self::bits::{Reader, Text, Writer};
 use self::codes::{ALPHABETS, Alphabet, GAPS, Gap, IN_GAP, LISTED, SPELLED, USUAL};
 
 /// The room that [`unpack`] may use beyond its result.
@@ -78,40 +78,41 @@ fn pack_run(text: &[u8], output: &mut Vec<u8>) -> usize {
 
 /// Appends what [`pack`] was given, which had so many bytes. `None` if `packed` is malformed.
 pub(crate) fn unpack(mut packed: &[u8], bytes: usize, output: &mut Vec<u8>) -> Option<()> {
-    let end = output.len() + bytes;
+    let (start, end) = (output.len(), output.len() + bytes);
+    output.resize(end + SPARE_BYTES, 0);
+    let mut text = Text { room: output, filled: start };
     loop {
         let plain_bytes = usize::try_from(take_varint(&mut packed)?).ok()?;
-        output.extend_from_slice(packed.split_off(..plain_bytes)?);
+        let plain = packed.split_off(..plain_bytes)?;
+        text.room.get_mut(text.filled..text.filled + plain.len())?.copy_from_slice(plain);
+        text.filled += plain.len();
         if packed.is_empty() {
-            return (output.len() == end).then_some(());
+            return (text.filled == end).then(|| output.truncate(end));
         }
-        packed = unpack_run(Reader::new(packed), output, end)?;
+        packed = unpack_run(Reader::new(packed), &mut text)?;
     }
 }
 
-/// Appends one run, unless that would take `output` beyond `end`. Returns what follows the run.
-fn unpack_run<'a>(mut reader: Reader<'a>, output: &mut Vec<u8>, end: usize) -> Option<&'a [u8]> {
-    let put_gap = |Gap { characters, bytes }: Gap, output: &mut Vec<u8>| {
-        let end = output.len() + bytes;
-        output.extend_from_slice(&characters.to_le_bytes());
-        output.truncate(end);
-    };
+/// Appends one run, unless it does not fit. Returns what follows the run.
+#[inline(always)]
+fn unpack_run<'a>(mut reader: Reader<'a>, output: &mut Text) -> Option<&'a [u8]> {
+    let put_gap = |gap: Gap, output: &mut Text| output.put(gap.characters, gap.bytes);
     loop {
         let alphabet: &Alphabet = match reader.take(4) {
             SPELLED => {
-                reader.take_word(&IN_GAP, output, end)?;
+                reader.take_word(&IN_GAP, output)?;
                 &ALPHABETS[reader.take(3)]
             }
             LISTED => {
-                put_gap(GAPS[reader.take(5)], output);
+                put_gap(GAPS[reader.take(5)], output)?;
                 &ALPHABETS[reader.take(3)]
             }
             place => {
-                put_gap(USUAL[place].0, output);
+                put_gap(USUAL[place].0, output)?;
                 &ALPHABETS[USUAL[place].1]
             }
         };
-        if reader.take_word(alphabet, output, end)? == 0 {
+        if reader.take_word(alphabet, output)? == 0 {
             return reader.finish();
         }
     }
