@@ -37,6 +37,7 @@ mod inbox;
 mod milestones;
 mod note_file;
 mod outgoing;
+mod pace;
 mod pool;
 mod round;
 mod services;

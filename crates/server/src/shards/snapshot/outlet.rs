@@ -1,22 +1,22 @@
 //! A source's end of its stream, which sends no faster than the disk and the link have room for.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use onetrip_protocol::ids::ReplicaId;
 use onetrip_transport::{Error, Stream};
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
 use crate::shards::host::Host;
-use crate::shards::throttle::{Pace, Throttle};
+use crate::shards::pace::Pace;
+use crate::shards::throttle::Throttle;
 
 /// However long a link's queue is, it is sent this much, so that a rebuild ends.
 const LEAST_BYTES_PER_S: u64 = 4 << 20;
 /// Within a region, a late acknowledgement is far more often a busy receiver than a full link.
 const LEAST_WITHIN_REGION: u64 = 256 << 20;
 
-/// The rate of all streams to one node, with their quickest round trip since it was last adjusted.
+/// The rate of all streams to one node, with their quickest round trip since the pace last asked.
 /// Only a queue that stands delays them all.
 pub struct LinkPace(Mutex<(Pace, Option<Duration>)>);
 
