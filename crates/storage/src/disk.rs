@@ -455,7 +455,8 @@ impl Disk {
     pub fn resume_erasure(&self, number: u64, began: SystemTime) {
         if number >= SWEEP_EVERY_ROUNDS {
             let rounds_since = (number % SWEEP_EVERY_ROUNDS) as u32;
-            self.store.sweep_older_than(began - self.erasure_round * rounds_since);
+            let shortest_round = self.erasure_round.mul_f64(DiskSettings::SHORTEST_ROUND);
+            self.store.sweep_older_than(began - shortest_round * rounds_since);
         }
     }
 

@@ -73,8 +73,11 @@ impl DiskSettings {
         }
     }
 
-    /// The time between two [rounds of erasure](crate::Disk::erase). A value needs six at most, and
-    /// the rest is for the work.
+    /// A round of erasure takes at least this part of [`DiskSettings::erasure_round`].
+    pub const SHORTEST_ROUND: f64 = 0.9;
+
+    /// The longest time between two [rounds of erasure](crate::Disk::erase). A value needs six at
+    /// most, and the rest is for the work.
     pub fn erasure_round(&self) -> Duration {
         self.erase_within / 8
     }

@@ -5,6 +5,9 @@
 //! what has been given up. An entry has thus left the files after five rounds: one until it is
 //! noted, two until a later one is the oldest, and the disk's two. The name of a key that only
 //! the expiry index still has takes up to two more, until its leader has walked that index.
+//!
+//! A round rewrites files, which slows the log. Nodes that started together would all do so at once,
+//! and no quorum could leave the slow one out. So each round comes early by a random time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,7 +17,9 @@ use std::time::{Duration, SystemTime};
 use onetrip_protocol::codec;
 use onetrip_protocol::ids::{Index, ShardId};
 use onetrip_protocol::node::Phase;
-use onetrip_storage::StorageError;
+use onetrip_storage::{DiskSettings, StorageError};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::Server;
 
@@ -34,11 +39,18 @@ pub fn start(server: Arc<Server>) -> std::io::Result<()> {
     thread::Builder::new().name("erasure".into()).spawn(move || run(&server)).map(drop)
 }
 
+fn length_of_round(longest: Duration, seed: u64, number: u64) -> Duration {
+    let mut random = SmallRng::seed_from_u64(seed.rotate_left(32) ^ number);
+    longest.mul_f64(random.random_range(DiskSettings::SHORTEST_ROUND..1.0))
+}
+
 fn run(server: &Server) -> Result<(), StorageError> {
     let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    let every = server.resources.disk.erasure_round();
+    let settings = &server.resources.disk;
+    let length_of = |number| length_of_round(settings.erasure_round(), settings.seed, number);
     let saved = server.disk.get(SAVED_AS).and_then(|bytes| codec::decode::<Round>(&bytes).ok());
-    let first = (0, (now() + FIRST_AFTER).saturating_sub(every).min(now()), Vec::new());
+    let first_at = now() + length_of_round(FIRST_AFTER, settings.seed, 0);
+    let first = (0, first_at.saturating_sub(length_of(0)).min(now()), Vec::new());
     let mut was_cut_short = saved.as_ref().is_some_and(|it| now().abs_diff(it.1) < WORK_LASTS);
     let (mut number, mut at, mut committed) = saved.unwrap_or(first);
     server.disk.resume_erasure(number, SystemTime::UNIX_EPOCH + at);
@@ -50,7 +62,7 @@ fn run(server: &Server) -> Result<(), StorageError> {
             server.disk.erase(number)?;
         }
         // A clock that is set far back only brings a round forward.
-        if !is_running || now().abs_diff(at) < every {
+        if !is_running || now().abs_diff(at) < length_of(number) {
             continue;
         }
         let old = BTreeMap::from_iter(committed.drain(..));
@@ -62,4 +74,20 @@ fn run(server: &Server) -> Result<(), StorageError> {
         server.disk.erase(number)?;
         server.disk.put(SAVED_AS, &codec::encode(&(number, at, &committed)))?;
     }
+}
+
+#[test]
+fn nodes_that_start_together_have_their_rounds_apart_and_none_late() {
+    let longest = Duration::from_secs(7 * 86_400 / 8);
+    let (mut times, mut crowded_rounds) = ([Duration::ZERO; 5], 0);
+    for number in 0..1000 {
+        for (seed, time) in (0..).zip(&mut times) {
+            let length = length_of_round(longest, seed, number);
+            assert!(length <= longest);
+            *time += length;
+        }
+        let is_near = |time: &&Duration| time.abs_diff(times[0]) < WORK_LASTS;
+        crowded_rounds += usize::from(times.iter().filter(is_near).count() > 2);
+    }
+    assert!(crowded_rounds < 10, "{crowded_rounds}");
 }
