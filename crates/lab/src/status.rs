@@ -12,6 +12,8 @@ use crate::resp::Client;
 pub struct Status {
     /// Every shard has a leader that takes writes.
     pub serving: bool,
+    /// Every replica has caught up.
+    pub whole: bool,
     /// Every leader is where it should be.
     pub settled: bool,
     pub write_path: String,

@@ -74,6 +74,11 @@ impl<'a> Harness<'a> {
         Load::reference(self.args.rate.unwrap_or(rate), self.args.seconds.unwrap_or(seconds))
     }
 
+    /// The `onetrip` that the nodes begin with.
+    pub fn server(&self) -> Result<PathBuf> {
+        self.args.server.clone().map_or_else(|| process::binary("onetrip"), Ok)
+    }
+
     pub fn scratch(&self) -> Result<TempDir> {
         std::fs::create_dir_all(&self.args.scratch)?;
         Ok(TempDir::with_prefix_in("experiment-", &self.args.scratch)?)

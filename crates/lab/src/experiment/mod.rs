@@ -19,6 +19,7 @@ mod others;
 mod overload;
 mod owners;
 mod plot;
+mod rebuild;
 mod saturation;
 mod scaling;
 mod slow_machines;
@@ -50,6 +51,8 @@ enum Name {
     NarrowLink,
     /// With real packets, the leader dies before its successor has sent much. It needs root
     ColdFailover,
+    /// With real packets and TLS, a node comes back empty, or after 15 s. It needs root
+    Rebuild,
     /// With every link at 100 ms, a write takes one round trip, and two with write_path=raft
     RoundTrips,
     /// Each write_path beside its latency model
@@ -199,6 +202,7 @@ impl Args {
                 Name::FlickeringLink => network::flickering_link,
                 Name::NarrowLink => network::narrow_link,
                 Name::ColdFailover => network::cold_failover,
+                Name::Rebuild => rebuild::rebuild,
                 Name::RoundTrips => latency::round_trips,
                 Name::Paths => latency::paths,
                 Name::Pipeline => latency::pipeline,

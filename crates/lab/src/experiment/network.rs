@@ -187,7 +187,7 @@ impl<'a> Story<'a> {
         let settings =
             SETTINGS.map(String::from).into_iter().chain(self.pins_leaders.then_some(pinning));
         let settings = Vec::from_iter(settings.chain(harness.args.set.iter().cloned()));
-        let server = harness.args.server.clone().map_or_else(|| process::binary("onetrip"), Ok)?;
+        let server = harness.server()?;
         let (network, dir) =
             (Network::new(&harness.topology(), self.route_options)?, harness.scratch()?);
         let mut nodes =

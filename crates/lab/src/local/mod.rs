@@ -12,7 +12,7 @@ mod layout;
 mod member;
 mod ports;
 mod proxy;
-mod security;
+pub(crate) mod security;
 mod supervisor;
 mod up;
 

@@ -11,7 +11,7 @@ use super::UpOptions;
 use crate::login::Login;
 
 /// Adds what the options ask for to every node's settings, and says how to get in.
-pub(super) fn apply(options: &UpOptions, dir: &Path, settings: &mut Table) -> Result<Login> {
+pub fn apply(options: &UpOptions, dir: &Path, settings: &mut Table) -> Result<Login> {
     let mut login = Login { password: options.password.clone(), ..Login::default() };
     if options.tls {
         let files = [("tls_ca", "ca.pem"), ("tls_cert", "node.pem"), ("tls_key", "node.key")];

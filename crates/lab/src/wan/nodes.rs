@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{PermissionsExt, chown};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::time::{Duration, SystemTime};
 
@@ -21,6 +21,7 @@ const START_WITHIN: Duration = Duration::from_secs(60);
 pub struct Nodes {
     /// Its addresses can be reached from [`Network::players`].
     pub cluster: Cluster,
+    program: PathBuf,
     processes: Vec<Option<Child>>,
 }
 
@@ -46,13 +47,12 @@ impl Nodes {
         });
         let (nodes, login) = (nodes.collect(), Default::default());
         let cluster = Cluster { nodes, topology, is_topology_assumed: false, lab: None, login };
-        let mut started = Nodes { cluster, processes: Vec::new() };
-        for (node, namespace) in started.cluster.nodes.iter().zip(&network.regions) {
+        let processes = Vec::from_iter(network.regions.iter().map(|_| None));
+        let mut started = Nodes { cluster, program, processes };
+        for region in 0..network.regions.len() {
+            let node = &started.cluster.nodes[region];
             fs::write(&node.config, config_of(node, &started.cluster, settings)?.to_string())?;
-            let mut command = Command::new(&program);
-            command.args(["serve", "--config"]).arg(&node.config).stderr(File::create(&node.log)?);
-            namespace.confine(&mut command, USER);
-            started.processes.push(Some(spawn_tied(command)?));
+            started.start_node(network, region)?;
         }
         let at = started.cluster.nodes[0].resp.clone();
         let operate = |words: &[&str]| {
@@ -64,6 +64,16 @@ impl Nodes {
         })?;
         operate(&["status", "--wait", &START_WITHIN.as_secs().to_string()])?;
         Ok(started)
+    }
+
+    /// Starts one that does not run.
+    pub fn start_node(&mut self, network: &Network, region: usize) -> Result<()> {
+        let (node, mut command) = (&self.cluster.nodes[region], Command::new(&self.program));
+        let log = File::options().create(true).append(true).open(&node.log)?;
+        command.args(["serve", "--config"]).arg(&node.config).stderr(log);
+        network.regions[region].confine(&mut command, USER);
+        self.processes[region] = Some(spawn_tied(command)?);
+        Ok(())
     }
 
     pub fn kill(&mut self, region: usize) {

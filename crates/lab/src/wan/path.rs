@@ -36,6 +36,8 @@ pub(super) struct Path {
     pub conditions: Conditions,
     pub counts: Counts,
     delay: Duration,
+    /// No packet overtakes another when this falls.
+    pub extra_delay: Duration,
     /// When the bottleneck will have passed all that it has taken.
     free_at: Instant,
     /// Each with the time of its arrival.
@@ -44,13 +46,13 @@ pub(super) struct Path {
 
 impl Path {
     pub fn new(delay: Duration, now: Instant) -> Path {
-        let (conditions, counts, runs) = Default::default();
-        Path { conditions, counts, delay, free_at: now, runs }
+        let (conditions, counts, extra_delay, runs) = Default::default();
+        Path { conditions, counts, delay, extra_delay, free_at: now, runs }
     }
 
     pub fn send(&mut self, run: &Run, now: Instant, rng: &mut impl Rng) {
         let parts = run.thinned(|bytes| self.survives(bytes, now, rng));
-        let due = self.free_at.max(now) + self.delay;
+        let due = self.free_at.max(now) + self.delay + self.extra_delay;
         self.runs.extend(parts.into_iter().map(|part| (due, part)));
     }
 

@@ -73,6 +73,11 @@ impl Wire {
         self.0.lock().paths.iter_mut().flatten().for_each(|path| path.conditions = conditions);
     }
 
+    /// Adds this to the delay of every path.
+    pub fn set_extra_delay(&self, delay: Duration) {
+        self.0.lock().paths.iter_mut().flatten().for_each(|path| path.extra_delay = delay);
+    }
+
     /// Sets both directions.
     pub fn set_between(&self, a: usize, b: usize, conditions: Conditions) {
         let paths = &mut self.0.lock().paths;
