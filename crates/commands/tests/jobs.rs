@@ -5,8 +5,8 @@ mod common;
 
 use common::{Shard, assert_error, op, ops};
 use onetrip_commands::changes::{Change, StoredKeys};
-use onetrip_commands::job::Job;
-use onetrip_commands::{Command, Deadlines, Key, Once, Reply};
+use onetrip_commands::job::{Job, ROOM};
+use onetrip_commands::{Command, Deadlines, Executor, Key, Once, Reply};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -198,4 +198,29 @@ fn draw(templates: &[&str], random: &mut SmallRng) -> String {
         word => word.to_owned(),
     });
     Vec::from_iter(words).join(" ")
+}
+
+/// No other test here has a paced executor, so none shares the room.
+#[test]
+fn only_the_oldest_job_outgrows_the_room_and_all_of_them_end() {
+    const ROOM_BYTES: usize = 200_000;
+    ROOM.resize(ROOM_BYTES);
+    let shard = shard_with(30);
+    let command = Command::single(&ops(&["COPY z to"])[0], None, shard.moment()).unwrap();
+    let most_held_by = |count| {
+        let executor = Executor::paced_by_caller();
+        let mut jobs = Vec::from_iter((0..count).map(|_| executor.job_for(&command)));
+        let mut most_bytes = 0;
+        while !jobs.iter().all(Job::is_done) {
+            for job in &mut jobs {
+                job.step(256, &shard.cells);
+                most_bytes = ROOM.held_bytes().max(most_bytes);
+            }
+        }
+        assert_eq!(ROOM.held_bytes(), 0);
+        most_bytes
+    };
+    let one_bytes = most_held_by(1);
+    assert!(one_bytes > 5 * ROOM_BYTES);
+    assert!(most_held_by(6) < one_bytes + 2 * ROOM_BYTES);
 }

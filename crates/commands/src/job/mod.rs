@@ -12,10 +12,11 @@
 
 mod merging;
 mod reading;
-
-use std::sync::atomic::{AtomicUsize, Ordering};
+mod room;
 
 use self::reading::{Items, Source};
+use self::room::Turn;
+pub use self::room::{ROOM, Room};
 use crate::changes::{Kind, Note};
 use crate::date::Date;
 use crate::keyspace::collection::{Builder, Serials, Write};
@@ -31,9 +32,6 @@ use crate::{Cells, Command, Effects, Key, Reply, limits};
 /// A staged generation is this far beyond the key's others. Each deletion of the key may move its
 /// generation on by one, and that must not reach what a dropped job has left for the sweep.
 const GENERATION_GAP: u64 = 1 << 24;
-/// The jobs that may hold their results in this process's memory at one time.
-const MOST_AT_ONCE: usize = 4;
-static RUNNING: AtomicUsize = AtomicUsize::new(0);
 
 /// What is left of one step's work, in cells of a few bytes. A whole step takes about 1 ms.
 struct Budget(usize);
@@ -46,27 +44,12 @@ impl Budget {
     }
 }
 
-/// A place among the [`RUNNING`] jobs.
-struct Turn;
-
-impl Turn {
-    fn take() -> Option<Turn> {
-        let one_more = |running| (running < MOST_AT_ONCE).then_some(running + 1);
-        RUNNING.fetch_update(Ordering::Relaxed, Ordering::Relaxed, one_more).ok().map(|_| Turn)
-    }
-}
-
-impl Drop for Turn {
-    fn drop(&mut self) {
-        RUNNING.fetch_sub(1, Ordering::Relaxed);
-    }
-}
-
 /// The work of one command.
 pub struct Job {
     command: Command,
     phase: Phase,
-    needs_turn: bool,
+    /// The room that it has yet to enter.
+    awaited: Option<&'static Room>,
     turn: Option<Turn>,
 }
 
@@ -105,9 +88,9 @@ struct Staging {
 }
 
 impl Job {
-    /// With `needs_turn`, it waits while the process has several others under way.
-    pub(crate) fn new(command: &Command, needs_turn: bool) -> Job {
-        Job { command: command.clone(), phase: Phase::Planning, needs_turn, turn: None }
+    /// With a `room`, it waits while others fill that.
+    pub(crate) fn new(command: &Command, room: Option<&'static Room>) -> Job {
+        Job { command: command.clone(), phase: Phase::Planning, awaited: room, turn: None }
     }
 
     /// The keys that must not change.
@@ -131,9 +114,14 @@ impl Job {
 
     /// Reads or writes about `size` small cells. `cells` must wait for the disk if it needs to.
     pub fn step(&mut self, size: usize, cells: &dyn Cells) -> Step {
-        if self.needs_turn {
-            self.turn = Turn::take();
-            self.needs_turn = self.turn.is_none();
+        if let Some(room) = self.awaited {
+            self.turn = room.enter();
+            self.awaited = self.turn.is_none().then_some(room);
+            return Step::default();
+        }
+        if let (Some(turn), Phase::Reading(reading)) = (&self.turn, &self.phase)
+            && !turn.may_grow_from(reading.1.items.memory_bytes())
+        {
             return Step::default();
         }
         let (phase, mut step) =
@@ -159,6 +147,9 @@ impl Job {
             step = Step::default();
             Phase::Done(Err(error))
         });
+        if self.is_done() {
+            self.turn = None;
+        }
         step
     }
 }

@@ -52,6 +52,14 @@ impl Items {
         self.offsets.len() / 2
     }
 
+    /// What they take, with their places in the trees that a collection is then built from.
+    pub fn memory_bytes(&self) -> usize {
+        const IN_TREES_BYTES: usize = 2 * size_of::<(u64, usize)>();
+        self.bytes.len()
+            + size_of_val(&self.offsets[..])
+            + self.records.len() * (size_of::<Record>() + IN_TREES_BYTES)
+    }
+
     fn push(&mut self, name: &[u8], value: &[u8]) -> Result<(), Reply> {
         check_members(self.len() + 1)?;
         if self.bytes.len() + name.len() + value.len() > limits::JOB_BYTES {

@@ -58,6 +58,9 @@ pub struct Resources {
     pub replicas: ReplicaBudgets,
     /// Input that waits for the shards' threads.
     pub inbox_bytes: usize,
+    /// What all jobs but the oldest hold. Like that one, it comes out of the part of the ceiling
+    /// that the caches leave for bursts.
+    pub job_bytes: usize,
     /// The table of commands that were refused for overload.
     pub refusals_bytes: usize,
     /// `max_connections`, or as many Redis connections as the limit on open files allows.
@@ -171,6 +174,7 @@ impl Resources {
                 / workers as u64,
             disk,
             inbox_bytes: percent(share::INBOXES).min(2048 * MIB),
+            job_bytes: ceiling_bytes / 16,
             refusals_bytes: percent(share::REFUSALS).min(32 * MIB),
             queues,
             connections: files.redis,

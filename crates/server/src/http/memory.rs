@@ -21,6 +21,7 @@ pub fn parts(server: &Server) -> Vec<(&'static str, f64)> {
         ("log_tails", sum(|it| it.tail_bytes)),
         ("witnesses", sum(|it| it.witness_bytes)),
         ("store", server.disk.memory_bytes()),
+        ("jobs", onetrip_commands::job::ROOM.held_bytes()),
         ("links", Part::Links.bytes()),
         ("connections", Part::Connections.bytes()),
     ];

@@ -204,6 +204,7 @@ async fn start_node(
     resources.disk.seed = seed()?;
     announce(&config, &resources);
     heap::fit_to(resources.memory_bytes);
+    onetrip_commands::job::ROOM.resize(resources.job_bytes);
     if resources.is_alone {
         onetrip_pacing::keep_threads_to_cores();
     }
