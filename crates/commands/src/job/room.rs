@@ -1,7 +1,7 @@
 //! Bounds the memory that all of a process's jobs hold.
 //!
-//! A job learns its size only as it reads. So the oldest always reads on, which ends every wait, and
-//! the others stop while they fill the room.
+//! A job learns its size only as it reads. So the oldest always reads on, which ends every wait,
+//! and the others stop while they fill the room.
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};

@@ -6,8 +6,8 @@
 //! noted, two until a later one is the oldest, and the disk's two. The name of a key that only
 //! the expiry index still has takes up to two more, until its leader has walked that index.
 //!
-//! A round rewrites files, which slows the log. Nodes that started together would all do so at once,
-//! and no quorum could leave the slow one out. So each round comes early by a random time.
+//! A round rewrites files, which slows the log. Nodes that started together would all do so at
+//! once, and no quorum could leave the slow one out. So each round comes early by a random time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
