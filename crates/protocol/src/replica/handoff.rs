@@ -11,6 +11,10 @@
 //! entry, and only once that is synced. After a restart it finds the entry on disk and does not
 //! begin again, since it may have sent others entries that its own disk has lost.
 //!
+//! Requests go on reaching the old leader until their clients hear of the new one. It passes them
+//! on at once, so that they travel right behind the handoff entry, and the transferee keeps those
+//! that come before it has begun.
+//!
 //! The transferee also takes over the clock by which [deadlines](crate::deadline) go. That clock
 //! may leap ahead but must lose no time, however long the handoff entry was on its way. So the
 //! transferee counts from a moment at which the entry cannot have been made yet.
@@ -19,11 +23,12 @@ use std::collections::VecDeque;
 
 use super::raft::{Entry, Message, MessageType};
 use super::references::is_abridged;
-use super::{Context, Core, Replica};
+use super::{Carried, Context, Core, Replica};
 use crate::entry::{self, Op};
 use crate::ids::{ClientId, Index, Now, ReplicaId, Term};
 use crate::message::{Class, ClientBody, PeerBody, Read, ToReplica};
 use crate::sabotage::{Break, broken};
+use crate::version::Version;
 
 /// How many ticks' worth of the log's growth a replica remembers.
 const LOG_ENDS_KEPT: usize = 64;
@@ -40,6 +45,17 @@ pub struct Handoff {
     outgoing: Option<OutgoingHandoff>,
     /// Where our log has ended lately, each with the last time that we saw it end there.
     log_ends: VecDeque<(Index, u64)>,
+    early: EarlyRequests,
+}
+
+/// Forwarded requests that have come while we do not lead. Their clients repeat any that we drop.
+#[derive(Default)]
+struct EarlyRequests {
+    requests: Vec<(ClientId, ToReplica)>,
+    bytes: usize,
+    /// They are dropped then, or when the term ends.
+    until_us: u64,
+    term: Term,
 }
 
 #[derive(Clone, Copy)]
@@ -89,6 +105,9 @@ impl Handoff {
 
     /// Notes where the log ends now.
     pub fn tick(&mut self, core: &Core, now: Now) {
+        if now.mono_us >= self.early.until_us || core.term() != self.early.term {
+            self.early = EarlyRequests::default();
+        }
         let last = core.raft.last_index();
         self.log_ends.pop_back_if(|(index, _)| *index == last);
         self.log_ends.push_back((last, now.mono_us));
@@ -144,18 +163,66 @@ impl Replica {
 
     /// Steps down if we have handed off, and passes on the requests that we have not run.
     pub(super) fn yield_to_transferee(&mut self, cx: &mut Context) {
-        let Some(transferee) =
-            self.leader.as_ref().and_then(|leader| Some(leader.handoff()?.transferee()))
-        else {
+        if !self.note_outgoing_handoff() {
             return;
-        };
-        let term = self.core.term();
+        }
         self.core.raft.step_down();
-        self.handoff.outgoing = Some(OutgoingHandoff { term, transferee });
         for (class, (client, message)) in
             self.stop_leading(cx).into_iter().flat_map(|leader| leader.into_unserved())
         {
             self.forward_to_transferee(cx, client, message, class);
+        }
+    }
+
+    /// Passes on the requests that wait, if we have handed off. Release 0.5.0 would drop them.
+    pub(super) fn forward_waiting_requests(&mut self, cx: &mut Context) {
+        if self.note_outgoing_handoff()
+            && self.core.settings.version.has(Version::V0_7)
+            && let Some(leader) = &mut self.leader
+        {
+            for (class, (client, message)) in leader.take_unserved() {
+                self.forward_to_transferee(cx, client, message, class);
+            }
+        }
+    }
+
+    /// False unless we lead, and have logged a handoff entry.
+    fn note_outgoing_handoff(&mut self) -> bool {
+        let Some(handoff) = self.leader.as_ref().and_then(|it| it.handoff()) else { return false };
+        let (term, transferee) = (self.core.term(), handoff.transferee());
+        self.handoff.outgoing = Some(OutgoingHandoff { term, transferee });
+        true
+    }
+
+    /// Takes a request from a leader that has handed off to us.
+    ///
+    /// One that does not lead passes it on no further. Two replicas that each took the other for
+    /// the transferee would otherwise pass it back and forth for ever.
+    pub(super) fn handle_forwarded(
+        &mut self,
+        cx: &mut Context,
+        client: ClientId,
+        message: ToReplica,
+    ) {
+        if self.leader.is_some() {
+            let message = message.map(|bytes| &bytes[..]);
+            let carried = &mut Carried::by(&message);
+            return self.handle_client(cx, client, message, carried);
+        }
+        let (core, early) = (&self.core, &mut self.handoff.early);
+        if early.bytes < core.settings.tail_bytes / 8 {
+            early.bytes += size_of::<ToReplica>();
+            message.map(|bytes| early.bytes += bytes.len());
+            early.until_us = cx.now.mono_us + 2 * core.settings.election_timeout_us;
+            early.term = core.term();
+            early.requests.push((client, message));
+        }
+    }
+
+    /// Runs the forwarded requests that have waited for us to lead.
+    pub(super) fn run_early_requests(&mut self, cx: &mut Context) {
+        for (client, message) in std::mem::take(&mut self.handoff.early).requests {
+            self.handle_forwarded(cx, client, message);
         }
     }
 

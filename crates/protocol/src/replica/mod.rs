@@ -559,6 +559,7 @@ impl Replica {
                 break;
             }
         }
+        self.forward_waiting_requests(cx);
         self.applier.flush(&mut self.core, cx);
         self.holder.flush(&self.core, cx);
     }

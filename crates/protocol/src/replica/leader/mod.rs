@@ -562,8 +562,16 @@ impl Leader {
     /// The requests that have yet to run, as their clients sent them, for the transferee to run.
     pub fn into_unserved(self) -> impl Iterator<Item = (Class, (ClientId, ToReplica))> {
         let view = self.view().version;
-        let unserved = self.shard.parked.into_work().chain(self.transactions.into_reads());
-        unserved.filter_map(move |work| Some((work.class(), work.into_message(view)?)))
+        as_sent(self.shard.parked.into_work().chain(self.transactions.into_reads()), view)
+    }
+
+    /// The same while this leader lives on. It gives none while some wait for anything but a
+    /// leader, since later requests must not overtake those.
+    pub fn take_unserved(
+        &mut self,
+    ) -> impl Iterator<Item = (Class, (ClientId, ToReplica))> + use<> {
+        let unserved = self.shard.parked.take_all_if_waiting_for(&Blocker::Leader);
+        as_sent(unserved.into_iter(), self.view().version)
     }
 
     /// Fills in the leader's part of a replica's status.
@@ -649,6 +657,13 @@ impl Leader {
         let handoff = OutgoingHandoff::begin(core, cx, &mut self.shard.tail, &mut self.sender, to);
         self.phase = Phase::HandedOff(handoff);
     }
+}
+
+fn as_sent(
+    work: impl Iterator<Item = Work>,
+    view: ViewVersion,
+) -> impl Iterator<Item = (Class, (ClientId, ToReplica))> {
+    work.filter_map(move |work| Some((work.class(), work.into_message(view)?)))
 }
 
 fn tell_committed(core: &Core, cx: &mut Context, client: ClientId) {

@@ -392,6 +392,17 @@ impl Parked {
         stuck.map(|(blocker, _)| blocker.clone()).collect()
     }
 
+    /// Takes out all the work, in the same order as [`Parked::into_work`], if all of it waits for
+    /// `blocker`.
+    pub fn take_all_if_waiting_for(&mut self, blocker: &Blocker) -> Vec<Work> {
+        if self.waiting.get(blocker).is_none_or(|queue| queue.ids.len() < self.work.len()) {
+            return Vec::new();
+        }
+        self.waiting.remove(blocker);
+        let ids = Vec::from_iter(self.work.keys().copied());
+        ids.into_iter().map(|id| self.take(id)).collect()
+    }
+
     /// All the work, with each session's writes in their order.
     pub fn into_work(self) -> impl Iterator<Item = Work> {
         self.work.into_values()
