@@ -62,7 +62,7 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is stalled or slow, and others lead in its place"
+          summary: "{{ $labels.instance }} is stalled or slow, and others do some of its work"
 
       - alert: OnetripLinkLossy
         # A single outage resends much at once, and has left the window before the alert would fire.

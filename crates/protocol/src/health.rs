@@ -16,7 +16,7 @@ use crate::ids::{NodeId, Region};
 /// That is far beyond any healthy one, and leaves time to move its work within a few seconds.
 pub const STALLED_AFTER_US: u64 = 1_000_000;
 /// A node's queues are this long only if they are growing.
-pub(crate) const SWAMPED_FROM_US: u64 = 150_000;
+const SWAMPED_FROM_US: u64 = 150_000;
 /// A write may wait so much longer for a slow node that holds a lease.
 const HOLDERS_LAG_US: u64 = 30_000;
 
@@ -76,12 +76,14 @@ pub struct NodeHealth {
     /// not spread for its sake.
     pub wants_leaders_together: bool,
     /// It has long queues, whether or not that is its machine's fault, or leads nearly all its
-    /// shards, or has lately overflowed.
+    /// shards, or has lately overflowed or been slow.
     pub is_strained: bool,
-    /// It leads more than it can serve, and the cluster has room. Only the node itself knows.
+    /// While it leads more than it can serve: the share of its shards that are to leave. Only the
+    /// node itself knows.
     #[serde(skip)]
-    pub is_overflowing: bool,
-    /// While it is slow: how much later it answers than its distance explains.
+    pub overflow_percent: u8,
+    /// How much later it answers than its distance explains, while it is slow or its host keeps
+    /// stopping it. Short stops leave its condition as it is.
     pub slow_by_us: u64,
     /// It is slow, but only because its disk takes long to sync.
     pub is_slow_only_to_sync: bool,
@@ -108,7 +110,7 @@ impl NodeHealth {
         load: Load::Light,
         wants_leaders_together: false,
         is_strained: false,
-        is_overflowing: false,
+        overflow_percent: 0,
         slow_by_us: 0,
         is_slow_only_to_sync: false,
         unreachable: Vec::new(),
@@ -123,9 +125,21 @@ impl NodeHealth {
         self.load == Load::Full && self.is_strained
     }
 
+    /// Whether it has lately been slow or has overflowed, and so takes its shards back one by one,
+    /// and only into room. A node that returns into long queues is treated alike.
+    pub fn is_on_trial(&self) -> bool {
+        self.condition == Condition::Recovering && self.is_strained
+    }
+
     /// Whether it is so short of cores or network that it cannot keep up.
     pub fn is_swamped(&self) -> bool {
         self.slow_by_us >= SWAMPED_FROM_US && !self.is_slow_only_to_sync
+    }
+
+    /// Whether a request waits longer if this node is its gateway or its owner. Neither needs the
+    /// disk.
+    pub fn delays_requests(&self) -> bool {
+        self.slow_by_us > 0 && !self.is_slow_only_to_sync
     }
 
     /// How much later than its distance explains its witnesses answer.

@@ -4,17 +4,18 @@
 //! of that is far more than its peers' has lately been. So the more troubled the whole cluster is,
 //! the more it takes, and an overload of all leaders makes nobody slow.
 //!
-//! Shared machines all lose time now and then. If many nodes of other regions are behind, the
-//! cluster is *noisy*: a shard would soon have to leave its next leader too, so only a node that is
-//! far worse than all those gives its shards away.
+//! Short stops of the whole machine are another matter. The node is a witness of the shards that it
+//! leads, so their writes would sit out one stop wherever the leader was. It therefore keeps them
+//! for as long as it keeps up, and only says by how much it is late. Its neighbours then take its
+//! clients, whose requests would otherwise sit out a stop on their way in and on their way out.
 
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
 use super::io::Sample;
-use super::overflow::Overflow;
-use crate::health::{Load, SWAMPED_FROM_US};
+use super::overflow::{Overflow, Strain};
+use crate::health::Load;
 
 /// Each figure is the median of this many samples, so a hiccup of half a second changes nothing.
 const WINDOW: usize = 7;
@@ -72,28 +73,16 @@ const BUSY_MARGIN_US: u64 = 30_000;
 /// And for the queues and links of a full one. Its queues are no fault of its machine until they
 /// are far longer than a shard's time on a core, and than the distance to a region that has room.
 const FULL_MARGIN_US: u64 = 75_000;
-/// A busy node is also slow if its stops are this long, and [`SLOW_FACTOR`] times its peers'
-/// median. Stops do not follow a shard to its next node, so they need less caution than queues. One
-/// of 40 ms may show as half that, since it begins while the thread that times it is asleep.
-const BUSY_STOP_US: u64 = 20_000;
+/// And for stops. From this length on, witnesses in other regions answer sooner.
+const STOP_MARGIN_US: u64 = 75_000;
 const SLOW_FACTOR: u64 = 3;
-/// The cluster is noisy once so many nodes of other regions are slow or behind, if that is also one
-/// in [`NOISY_PARTS`] of them. Those of our own region do not count, since a fault that they share
-/// is a reason to lead elsewhere.
-const NOISY_FROM: usize = 3;
-const NOISY_PARTS: usize = 12;
-/// Nodes that have given their shards away look well, so the noise is remembered for this long.
-const NOISY_HOLD_US: u64 = 120_000_000;
-/// Credit keeps a leader's queues short however far behind it is. So a node is *starved*, and slow,
-/// if its leaders have lacked credit at so many more samples than not while the others' have not.
-/// A hot key would follow its shard, so its stops must also be this long, and twice its peers'.
-const STARVED_AFTER_SAMPLES: u32 = 15;
-const STARVED_STOP_US: u64 = 10_000;
-/// With fewer peers it may be the only leader, and then cannot tell that from an overload.
-const STARVED_AMONG: usize = 9;
-/// It stays slow until it has been stopped less than that for this long. Without its shards it
-/// would seem to cope.
-const STARVED_HOLD_US: u64 = 60_000_000;
+/// A machine is *often stopped* if its stops are this long, and twice its peers' median. One of
+/// 40 ms may show as half that, since it begins while the thread that times it is asleep.
+const OFTEN_STOPPED_US: u64 = 10_000;
+/// It says so once they have also been [`SLOW_MARGIN_US`] over that median at this many samples.
+const SAMPLES_TO_CONFIRM_STOPS: u32 = 3;
+/// With fewer peers it may be the only leader, and then cannot tell its own trouble from a surge.
+const RIVALS_AMONG: usize = 9;
 /// What is usual falls by this part at each sample, and so by half in about four seconds.
 const USUAL_FADES_BY: u64 = 32;
 /// A node that was short of cores looks well as soon as it has handed its shards over, so only
@@ -101,6 +90,8 @@ const USUAL_FADES_BY: u64 = 32;
 /// relapses.
 const FIRST_HOLD_US: u64 = 10_000_000;
 const LONGEST_HOLD_US: u64 = 320_000_000;
+/// For this long after it was slow, a node takes its shards back one by one, and only into room.
+const TRIAL_US: u64 = 35_000_000;
 /// A node that has not been slow for this long starts afresh.
 pub const FORGIVEN_AFTER_US: u64 = 60_000_000;
 
@@ -126,19 +117,6 @@ impl Lag {
             links_us: pick(|lag| lag.links_us),
         }
     }
-
-    fn parts_us(self) -> [u64; 4] {
-        [self.cores_us, self.stop_us, self.sync_us, self.links_us]
-    }
-
-    fn is_behind(self, usual: Lag) -> bool {
-        let mut parts_us = self.parts_us().into_iter().zip(usual.parts_us());
-        parts_us.any(|(own_us, usual_us)| is_far_above(own_us, usual_us, SLOW_MARGIN_US))
-    }
-}
-
-fn is_far_above(own_us: u64, usual_us: u64, margin_us: u64) -> bool {
-    own_us > usual_us.saturating_mul(SLOW_FACTOR).max(usual_us.saturating_add(margin_us))
 }
 
 /// What a slow node is short of.
@@ -155,19 +133,13 @@ pub(super) enum Want {
 pub(super) struct PeerLag {
     pub lag: Lag,
     pub is_slow: bool,
-    pub is_overworked: bool,
-    pub is_in_own_region: bool,
+    pub is_busy: bool,
 }
 
-fn are_many_behind(peers: &[PeerLag]) -> bool {
-    let elsewhere = peers.iter().filter(|peer| !peer.is_in_own_region);
-    let count = elsewhere.clone().count();
-    if count < NOISY_FROM * 2 {
-        return false;
-    }
-    let median = Lag::ranked(elsewhere.clone().map(|peer| peer.lag), count / 2);
-    let behind = elsewhere.filter(|peer| peer.is_slow || peer.lag.is_behind(median));
-    behind.count() >= NOISY_FROM.max(count / NOISY_PARTS)
+/// A node of one of two leading regions leads half of its shards. When a node of the other dies it
+/// comes to lead three quarters, and when that whole region is lost, all of them.
+fn leads_most(sample: &Sample) -> bool {
+    4 * sample.leaders > 3 * sample.replicas
 }
 
 #[derive(Default)]
@@ -184,6 +156,8 @@ pub(super) struct LoadTracker {
     full_until_us: u64,
     /// By the last sample, it has no room to lead one more shard.
     lacks_room: bool,
+    /// See [`Strain::per_share`].
+    per_share: f32,
     pub overflow: Overflow,
     /// Until when it counts as seeing many commands that span shards, and as having no room to lead
     /// them all.
@@ -194,21 +168,22 @@ pub(super) struct LoadTracker {
     /// Until when more work explains its queues.
     excused_until_us: u64,
     pub lag: Lag,
-    /// The upper quartile of the peers' lags, at its highest lately.
+    /// The peers' lags, at their highest lately.
     usual: Lag,
-    noisy_until_us: u64,
-    /// See [`STARVED_AFTER_SAMPLES`].
-    short_for: u32,
-    starved_until_us: u64,
+    /// The samples in a row at which its stops were far longer than its peers'.
+    stopped_for: u32,
+    stopped_until_us: u64,
     /// The samples in a row at which it was behind its peers.
     behind_for: u32,
     slow_until_us: u64,
     /// Throughout its last spell of being slow.
     wants_only_syncs: bool,
+    /// It has lately been slow, or has overflowed. See [`TRIAL_US`].
+    pub is_on_trial: bool,
     /// How long its last spell of being slow was to last. `None` if it has never been slow.
     hold_us: Option<u64>,
-    /// While it is slow, its lag in coarse steps, which fall only gradually: witnesses are chosen
-    /// by it.
+    /// While it is slow or often stopped, its lag in coarse steps, which fall only gradually:
+    /// witnesses are chosen by it.
     pub slow_by_us: u64,
 }
 
@@ -225,7 +200,7 @@ impl LoadTracker {
                 links_us,
             },
         ));
-        self.judge_load(now_us, sample);
+        self.judge_load(now_us, sample, peers);
         self.lag = Lag::ranked(self.samples.iter().map(|sample| sample.1), WINDOW / 2);
         self.note_stop(sample.stop_us);
 
@@ -235,44 +210,54 @@ impl LoadTracker {
         if let Some(want) = want.filter(|_| self.behind_for >= SAMPLES_TO_CONFIRM) {
             self.count_as_slow(now_us, want);
         }
-        self.watch_for_starving(now_us, sample, peers);
+        let is_often_stopped = self.watch_for_stops(now_us, peers);
+        // Without its shards it would seem to cope, so only an end of the stops ends its spell.
+        if is_often_stopped && self.is_slow(now_us) && !self.wants_only_syncs {
+            self.count_as_slow(now_us, Want::Other);
+        }
         self.watch_for_overflow(now_us, sample, peers);
-        let lag_us = self.lag.cores_us.max(self.lag.stop_us) + self.lag.sync_us + self.lag.links_us;
-        let is_swamped = now_us < self.starved_until_us && sample.leaders > 0;
-        let lag_us = lag_us.max(if is_swamped { SWAMPED_FROM_US } else { 0 });
+        let was_slow = (self.slow_until_us..self.slow_until_us + TRIAL_US).contains(&now_us);
+        self.is_on_trial = self.hold_us.is_some() && was_slow || self.overflow.is_wary(now_us);
+
+        let Lag { cores_us, stop_us, sync_us, links_us } = self.lag;
+        let lag_us = match self.is_slow(now_us) {
+            true => cores_us.max(stop_us) + sync_us + links_us,
+            false => stop_us,
+        };
         self.slow_by_us = match self.slow_by_us {
-            _ if !self.is_slow(now_us) => 0,
+            _ if !self.is_slow(now_us) && now_us >= self.stopped_until_us => 0,
             said_us if lag_us > said_us + said_us / 4 => lag_us,
             said_us if lag_us < said_us * 2 / 3 && said_us > SLOW_MARGIN_US => said_us * 7 / 8,
             said_us => said_us,
         };
     }
 
-    fn watch_for_starving(&mut self, now_us: u64, latest: Sample, peers: &[PeerLag]) {
-        self.short_for = match latest.is_short_here && latest.short_elsewhere < OVERLOADED_FROM {
-            true => (self.short_for + 1).min(STARVED_AFTER_SAMPLES),
-            false => self.short_for.saturating_sub(1),
-        };
-        let is_suspect = self.short_for == STARVED_AFTER_SAMPLES || now_us < self.starved_until_us;
-        if !is_suspect || peers.len() < STARVED_AMONG {
-            return;
+    /// Returns whether the machine is often stopped.
+    fn watch_for_stops(&mut self, now_us: u64, peers: &[PeerLag]) -> bool {
+        if peers.is_empty() {
+            return false;
         }
-        let median = Lag::ranked(peers.iter().map(|peer| peer.lag), peers.len() / 2);
-        if self.lag.stop_us >= STARVED_STOP_US.max(median.stop_us.saturating_mul(2)) {
-            self.starved_until_us = now_us + STARVED_HOLD_US;
-            self.count_as_slow(now_us, Want::Other);
+        let usual_us = Lag::ranked(peers.iter().map(|peer| peer.lag), peers.len() / 2).stop_us;
+        let is_often_stopped = self.lag.stop_us >= OFTEN_STOPPED_US.max(usual_us.saturating_mul(2));
+        let stands_out = is_often_stopped && self.lag.stop_us - usual_us >= SLOW_MARGIN_US;
+        self.stopped_for = if stands_out { self.stopped_for.saturating_add(1) } else { 0 };
+        if self.stopped_for >= SAMPLES_TO_CONFIRM_STOPS {
+            self.stopped_until_us = now_us + FIRST_HOLD_US;
         }
-        self.slow_until_us = self.slow_until_us.max(self.starved_until_us);
+        is_often_stopped
     }
 
     fn watch_for_overflow(&mut self, now_us: u64, latest: Sample, peers: &[PeerLag]) {
-        let is_explained = peers.len() >= STARVED_AMONG || peers.iter().any(|peer| peer.is_slow);
+        let is_slow = self.is_slow(now_us);
         // A single shard that fills a sound node would fill the next one too.
-        let is_crowded = self.lacks_room && latest.leaders > 1 && is_explained && !self.is_cold();
-        let would_gain = is_crowded || self.is_slow(now_us);
-        let overworked = peers.iter().filter(|peer| peer.is_overworked && !peer.is_slow).count();
-        let overworked = overworked as f32 / peers.len().max(1) as f32;
-        self.overflow.note(now_us, latest, would_gain, overworked);
+        let is_crowded = self.lacks_room && latest.leaders > 1 && !self.is_cold();
+        let strain = Strain {
+            per_share: self.per_share,
+            would_gain: is_crowded || is_slow && latest.leaders > 0,
+            has_rivals: peers.len() >= RIVALS_AMONG || peers.iter().any(|peer| peer.is_slow),
+            is_slow,
+        };
+        self.overflow.note(now_us, latest, strain);
         if self.overflow.is_closed(now_us) {
             self.load = Load::Full;
         }
@@ -316,13 +301,10 @@ impl LoadTracker {
         now_us < self.slow_until_us
     }
 
-    /// A node of one of two leading regions leads half of its shards. When a node of the other dies
-    /// it comes to lead three quarters, and when that whole region is lost, all of them.
-    pub fn is_strained(&self, now_us: u64) -> bool {
-        let leads_most = |(sample, _): &(Sample, Lag)| 4 * sample.leaders > 3 * sample.replicas;
+    pub fn is_strained(&self) -> bool {
         self.has_long_queues()
-            || self.samples.back().is_some_and(leads_most)
-            || self.overflow.is_wary(now_us)
+            || self.samples.back().is_some_and(|(sample, _)| leads_most(sample))
+            || self.is_on_trial
     }
 
     fn has_long_queues(&self) -> bool {
@@ -343,8 +325,8 @@ impl LoadTracker {
     fn watch_for_more_work(&mut self, now_us: u64, latest: Sample, peers: &[PeerLag]) {
         // A node that was slow is given its shards back to find out whether it still is. Only
         // shards that are fleeing another slow node excuse it.
-        let is_on_trial = self.is_unforgiven(now_us) && !peers.iter().any(|peer| peer.is_slow);
-        if latest.leaders > self.samples[WINDOW - 2].0.leaders && !is_on_trial {
+        let is_tried = self.is_unforgiven(now_us) && !peers.iter().any(|peer| peer.is_slow);
+        if latest.leaders > self.samples[WINDOW - 2].0.leaders && !is_tried {
             self.has_new_shard_until_us = now_us + NEW_SHARD_US;
         }
         let mut offered: Vec<u64> = self.samples.iter().map(|(sample, _)| sample.offered).collect();
@@ -371,44 +353,42 @@ impl LoadTracker {
 
     /// Why it is behind its peers, if it is.
     fn compare_with_peers(&mut self, now_us: u64, peers: &[PeerLag]) -> Option<Want> {
-        if are_many_behind(peers) {
-            self.noisy_until_us = now_us + NOISY_HOLD_US;
-        }
-        let is_noisy = now_us < self.noisy_until_us;
-        let lags = peers.iter().filter(|peer| is_noisy || !peer.is_slow).map(|peer| peer.lag);
+        let lags = peers.iter().filter(|peer| !peer.is_slow).map(|peer| peer.lag);
         let count = lags.clone().count();
         if count == 0 {
             return None;
         }
-        let theirs = Lag::ranked(lags.clone(), count * 3 / 4);
-        let (queue_margin_us, margin_us) = match self.load {
-            _ if is_noisy => (FULL_MARGIN_US, FULL_MARGIN_US),
+        // Queues come with leading, so a leader must be compared with other leaders. All nodes
+        // sync.
+        let (theirs, median) =
+            (Lag::ranked(lags.clone(), count * 3 / 4), Lag::ranked(lags, count / 2));
+        let (queue_margin_us, sync_margin_us) = match self.load {
             Load::Light => (SLOW_MARGIN_US, SLOW_MARGIN_US),
             Load::Busy => (BUSY_MARGIN_US, BUSY_MARGIN_US),
             Load::Full => (FULL_MARGIN_US, BUSY_MARGIN_US),
         };
+        let (own, usual) = (self.lag, &mut self.usual);
         let exceeds = |own_us: u64, theirs_us: u64, usual_us: &mut u64, margin_us: u64| {
             *usual_us = theirs_us.max(*usual_us - *usual_us / USUAL_FADES_BY);
-            is_far_above(own_us, *usual_us, margin_us)
+            own_us > usual_us.saturating_mul(SLOW_FACTOR).max(usual_us.saturating_add(margin_us))
         };
+        let is_stopped = exceeds(own.stop_us, theirs.stop_us, &mut usual.stop_us, STOP_MARGIN_US);
+        // A stop lengthens whatever is being timed, and may be twice as long as it seems.
+        let [queue_margin_us, sync_margin_us] =
+            [queue_margin_us, sync_margin_us].map(|it| it.max(own.stop_us.saturating_mul(2)));
         let lacks_cores =
-            exceeds(self.lag.cores_us, theirs.cores_us, &mut self.usual.cores_us, queue_margin_us);
-        let lacks_disk =
-            exceeds(self.lag.sync_us, theirs.sync_us, &mut self.usual.sync_us, margin_us);
-        let median = Lag::ranked(lags, count / 2);
-        let busy_stop_us = median.stop_us.saturating_mul(SLOW_FACTOR).max(BUSY_STOP_US);
-        let is_stopped =
-            exceeds(self.lag.stop_us, theirs.stop_us, &mut self.usual.stop_us, margin_us)
-                || !is_noisy && self.load > Load::Light && self.lag.stop_us >= busy_stop_us;
+            exceeds(own.cores_us, theirs.cores_us, &mut usual.cores_us, queue_margin_us);
         let lacks_network =
-            exceeds(self.lag.links_us, theirs.links_us, &mut self.usual.links_us, queue_margin_us);
+            exceeds(own.links_us, theirs.links_us, &mut usual.links_us, queue_margin_us);
+        let lacks_disk = exceeds(own.sync_us, median.sync_us, &mut usual.sync_us, sync_margin_us);
         let is_spreading = self.load > Load::Light && now_us < self.busy_from_us + SPREADING_US;
-        let has_queues = (lacks_cores || lacks_network) && now_us >= self.excused_until_us;
+        let is_excused = now_us < self.excused_until_us && !self.is_slow(now_us);
+        let has_queues = (lacks_cores || lacks_network) && !is_excused;
         let lacks_other = (is_stopped || has_queues) && !is_spreading;
         lacks_other.then_some(Want::Other).or(lacks_disk.then_some(Want::Syncs))
     }
 
-    fn judge_load(&mut self, now_us: u64, latest: Sample) {
+    fn judge_load(&mut self, now_us: u64, latest: Sample, peers: &[PeerLag]) {
         let median = |figure: &dyn Fn(&Sample) -> f32| {
             let mut figures: Vec<f32> =
                 self.samples.iter().map(|(sample, _)| figure(sample)).collect();
@@ -439,7 +419,9 @@ impl LoadTracker {
         if was_light {
             self.busy_from_us = now_us;
         }
-        if busy >= if was_light { BUSY_FROM } else { LIGHT_BELOW } {
+        // Nodes with much the same load would otherwise each spread at some later burst of its own.
+        let joins_in = leads_most(&latest) && peers.iter().any(|peer| peer.is_busy);
+        if busy >= if was_light && !joins_in { BUSY_FROM } else { LIGHT_BELOW } {
             let earlier_us =
                 if now_us < self.busy_until_us + PEAK_HOLD_US { self.busy_for_us } else { 0 };
             self.busy_for_us = earlier_us + Sample::EVERY_US;
@@ -450,7 +432,7 @@ impl LoadTracker {
             };
             self.busy_until_us = now_us + hold_us;
         }
-        self.lacks_room = with_one_more > FULL_BEYOND;
+        (self.per_share, self.lacks_room) = (per_share, with_one_more > FULL_BEYOND);
         if self.lacks_room {
             self.full_until_us = self.busy_until_us.min(now_us + FULL_HOLD_US);
             // A slow node that is full although it leads nothing need not take a shard back to know
@@ -495,7 +477,7 @@ mod tests {
     }
 
     fn nine_peers(lag: Lag) -> [PeerLag; 9] {
-        [PeerLag { lag, is_slow: false, is_overworked: false, is_in_own_region: false }; 9]
+        [PeerLag { lag, is_slow: false, is_busy: true }; 9]
     }
 
     /// Runs a hundred busy nodes in five regions for ten minutes. `stop_ms` is given a node and a
@@ -507,11 +489,10 @@ mod tests {
             let said = Vec::from_iter(nodes.iter().map(|it| (it.lag, it.is_slow(now_us))));
             for (own, node) in nodes.iter_mut().enumerate() {
                 let others = said.iter().enumerate().filter(|(peer, _)| *peer != own);
-                let peers = Vec::from_iter(others.map(|(peer, &(lag, is_slow))| PeerLag {
+                let peers = Vec::from_iter(others.map(|(_, &(lag, is_slow))| PeerLag {
                     lag,
                     is_slow,
-                    is_overworked: false,
-                    is_in_own_region: peer % 5 == own % 5,
+                    is_busy: true,
                 }));
                 let stop_us = 1000 * stop_ms(own, now_us / SECOND_US);
                 node.note(now_us, Sample { stop_us, ..at_peak() }, 0, &peers);
@@ -535,28 +516,35 @@ mod tests {
     }
 
     #[test]
-    fn a_starved_leader_sheds_its_shards_and_gets_none_back_until_its_machine_is_well() {
+    fn a_starved_leader_overflows_unless_it_copes_or_has_a_hot_key() {
         let (usual, mut node) = (Lag { stop_us: 6_000, ..Lag::default() }, Default::default());
         let starved = Sample { stop_us: 15_000, ..at_peak() };
         let short = Sample { is_short_here: true, ..starved };
-        // It copes, or it has a hot key, or the whole cluster is overloaded.
-        let (hot, overloaded) =
-            (Sample { stop_us: 6_000, ..short }, Sample { short_elsewhere: 0.5, ..short });
-        for sample in [hot, at_peak(), starved, overloaded] {
-            assert!(!is_slow_after(30, &mut node, sample, usual), "{sample:?}");
+        let hot = Sample { busy: 0.4, ..short };
+        for (sample, seconds, overflows) in
+            [(hot, 30, false), (starved, 30, false), (short, 2, true)]
+        {
+            assert!(!is_slow_after(seconds, &mut node, sample, usual), "{sample:?}");
+            assert_eq!(node.0.overflow.percent() > 0, overflows, "{sample:?}");
         }
-        assert!(is_slow_after(4, &mut node, short, usual));
-        assert!(node.0.slow_by_us >= SWAMPED_FROM_US);
-        let relieved = Sample { leaders: 0, busy: 0.3, ..starved };
-        assert!(is_slow_after(600, &mut node, relieved, usual));
-        assert!(node.0.slow_by_us < 2 * SLOW_MARGIN_US);
-        assert!(is_slow_after(50, &mut node, Sample { stop_us: 0, ..relieved }, usual));
-        assert!(!is_slow_after(15, &mut node, Sample { stop_us: 0, ..relieved }, usual));
     }
 
     #[test]
-    fn a_whole_region_that_falls_behind_is_slow() {
-        let stop_ms = |node: usize, second| if node % 5 == 2 && second >= 20 { 40 } else { 2 };
+    fn a_slow_node_gets_no_shard_back_until_its_host_leaves_it_alone() {
+        let (usual, mut node) = (Lag { stop_us: 6_000, ..Lag::default() }, Default::default());
+        let starved = Sample { stop_us: 15_000, ..at_peak() };
+        assert!(!is_slow_after(30, &mut node, starved, usual));
+        assert!(is_slow_after(2, &mut node, Sample { core_wait_us: 200_000, ..starved }, usual));
+        let relieved = Sample { leaders: 0, busy: 0.3, ..starved };
+        assert!(is_slow_after(600, &mut node, relieved, usual));
+        assert!(node.0.slow_by_us < 2 * SLOW_MARGIN_US);
+        assert!(is_slow_after(9, &mut node, Sample { stop_us: 0, ..relieved }, usual));
+        assert!(!is_slow_after(3, &mut node, Sample { stop_us: 0, ..relieved }, usual));
+    }
+
+    #[test]
+    fn a_whole_region_that_is_stopped_for_long_is_slow() {
+        let stop_ms = |node: usize, second| if node % 5 == 2 && second >= 20 { 80 } else { 2 };
         let expected = Vec::from_iter((0..100).map(|node| u32::from(node % 5 == 2)));
         assert_eq!(spells_of_a_hundred(stop_ms), expected);
     }
@@ -573,7 +561,8 @@ mod tests {
         {
             let mut node = Default::default();
             assert!(!is_slow_after(20, &mut node, at_peak(), noise));
-            assert!(is_slow_after(2, &mut node, fault, noise), "{fault:?}");
+            assert_eq!(is_slow_after(2, &mut node, fault, noise), fault.stop_us == 0);
+            assert_eq!(node.0.slow_by_us, 50_000, "{fault:?}");
         }
     }
 
@@ -589,12 +578,15 @@ mod tests {
     }
 
     #[test]
-    fn short_stops_make_a_busy_node_slow_unless_its_peers_have_them_too() {
-        let is_slow_among = |stop_us| {
+    fn a_node_tells_of_short_stops_unless_its_peers_have_them_too_but_is_not_slow_for_them() {
+        let slow_by_us_among = |stop_us| {
             let (mut node, usual) = (Default::default(), Lag { stop_us, ..Lag::default() });
-            is_slow_after(20, &mut node, Sample { stop_us: 22_000, ..at_peak() }, usual)
+            // The stops also lengthen what else it times.
+            let stopped = Sample { stop_us: 22_000, core_wait_us: 40_000, busy: 0.4, ..at_peak() };
+            assert!(!is_slow_after(60, &mut node, stopped, usual));
+            node.0.slow_by_us
         };
-        assert_eq!([6_000, 15_000].map(is_slow_among), [true, false]);
+        assert_eq!([6_000, 15_000].map(slow_by_us_among), [22_000, 0]);
     }
 
     #[test]

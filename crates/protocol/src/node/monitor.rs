@@ -13,6 +13,9 @@ use crate::ids::NodeId;
 
 /// A disk or a link that has failed must work for this long before it is trusted again.
 const HOLD_DOWN_US: u64 = 2_000_000;
+/// But a starved peer's links lose some heartbeats now and then, and leaders would leave and return
+/// each time. So one silence of under twice the timeout is forgiven in this time.
+const BLIP_EVERY_US: u64 = 10_000_000;
 /// For how long a node is [`Condition::Recovering`].
 const RECOVERY_US: u64 = 12_000_000;
 
@@ -37,6 +40,8 @@ struct Link {
     /// When a heartbeat last showed that each side hears the other.
     confirmed_us: u64,
     trusted_from_us: u64,
+    /// Until then no silence is forgiven.
+    strict_until_us: u64,
     /// How much longer than the distance the last round trip took. None within a region.
     delay_us: Option<u64>,
 }
@@ -62,15 +67,19 @@ impl Monitor {
         if held_us >= self.link_timeout_us {
             return;
         }
-        let trusted_from_us = match self.links.get(&peer).filter(|link| link.boot == boot) {
-            Some(link) if now_us >= link.confirmed_us + self.link_timeout_us => {
-                now_us + HOLD_DOWN_US
+        let last = self.links.get(&peer).filter(|link| link.boot == boot);
+        let (mut trusted_from_us, mut strict_until_us) =
+            last.map_or((0, 0), |link| (link.trusted_from_us, link.strict_until_us));
+        let silence_us = last.map_or(0, |link| now_us.saturating_sub(link.confirmed_us));
+        if silence_us >= self.link_timeout_us {
+            if silence_us >= 2 * self.link_timeout_us || now_us < strict_until_us {
+                trusted_from_us = now_us + HOLD_DOWN_US;
             }
-            Some(link) => link.trusted_from_us,
-            None => 0,
-        };
-        self.links
-            .insert(peer, Link { boot, confirmed_us: now_us, trusted_from_us, delay_us: None });
+            strict_until_us = now_us + BLIP_EVERY_US;
+        }
+        let link =
+            Link { boot, confirmed_us: now_us, trusted_from_us, strict_until_us, delay_us: None };
+        self.links.insert(peer, link);
     }
 
     /// The round trip that the last echo from `peer` closed took this much longer than the
@@ -95,7 +104,7 @@ impl Monitor {
         // what it lacks.
         let is_returning = now_us < *self.returning_until_us.get_or_insert(now_us + HOLD_DOWN_US);
         self.is_catching_up = sample.is_behind && (is_returning || self.is_catching_up);
-        if is_returning || self.is_catching_up || self.load_tracker.is_slow(now_us) {
+        if is_returning || self.is_catching_up {
             self.recovering_until_us = now_us + RECOVERY_US;
         }
     }
@@ -131,7 +140,7 @@ impl Monitor {
             Condition::Slow
         } else if self.is_catching_up {
             Condition::CatchingUp
-        } else if now_us < self.recovering_until_us {
+        } else if now_us < self.recovering_until_us || self.load_tracker.is_on_trial {
             Condition::Recovering
         } else {
             Condition::Fit
@@ -140,8 +149,8 @@ impl Monitor {
             condition,
             load: self.load_tracker.load,
             wants_leaders_together: self.load_tracker.wants_leaders_together(now_us),
-            is_strained: self.load_tracker.is_strained(now_us),
-            is_overflowing: self.load_tracker.overflow.is_overflowing,
+            is_strained: self.load_tracker.is_strained(),
+            overflow_percent: self.load_tracker.overflow.percent(),
             slow_by_us: self.load_tracker.slow_by_us,
             is_slow_only_to_sync: self.load_tracker.is_slow_only_to_sync(now_us),
             unreachable: peers,
@@ -151,4 +160,16 @@ impl Monitor {
             gateway_in: None,
         }
     }
+}
+
+#[test]
+fn one_short_silence_of_a_link_is_forgiven_but_not_a_long_one_or_a_second() {
+    let is_trusted_after = |echoes_ms: &[u64]| {
+        let mut monitor = Monitor::new(500_000);
+        echoes_ms.iter().for_each(|ms| monitor.note_echo(1000 * ms, 1, 7, 0));
+        monitor.judge(1000 * echoes_ms[echoes_ms.len() - 1], vec![1]).unreachable.is_empty()
+    };
+    assert!(is_trusted_after(&[0, 2_000]));
+    assert!(!is_trusted_after(&[0, 2_500]));
+    assert!(!is_trusted_after(&[0, 1_500, 2_000, 3_500]));
 }

@@ -1,52 +1,96 @@
-//! Notices that a node leads more than it can serve, while the cluster as a whole has room.
+//! Notices that a node leads more than it can serve.
 //!
 //! Such a node *overflows*. Its machine may be sound, and its shards those of a slow partner. A far
-//! leader costs tens of milliseconds, but this one makes requests wait for seconds and then refuses
-//! them. So it gives shards to any region that has room, until it keeps up.
+//! leader costs tens of milliseconds, but this one makes requests wait for seconds, and replies
+//! come in order. So it works out how many shards it has room for, and gives the rest to any region
+//! that has room.
 
 use super::io::Sample;
 
-/// It must lack credit at so many more samples than not, so that a short backlog moves nothing.
-const BEGINS_AT_SAMPLES: u32 = 20;
-const ENDS_AT_SAMPLES: u32 = 15;
-/// The whole cluster is overloaded if other nodes lack credit for this share of all shards,
+/// From this share of its capacity on, any burst leaves a queue.
+const SATURATED_FROM: f32 = 0.8;
+/// It keeps as many shards as would take this share. That is full, so it takes none back.
+const RELIEVED_AT: f32 = 0.72;
+/// It must be pressed at so many more samples than not, which take 16 s. A surge or a bulk load
+/// that ends sooner moves nothing.
+const BEGINS_AT_SAMPLES: u32 = 80;
+/// A sample counts so many times if it lacks credit while other leaders cope.
+const ALONE_WEIGHT: u32 = 8;
+/// The others do not cope if they lack credit for this share of all shards.
 const SURGE_SHARDS: f32 = 1.0 / 3.0;
-/// or if this share of the peers is overworked. Usually two nodes in five lead.
-const SURGE_PEERS: f32 = 0.25;
 /// Some leaders work off a surge's backlog later than others. So it is remembered for as many
 /// samples as it lasted, up to this many.
 const AFTER_SURGE_SAMPLES: u32 = 50;
+/// The shards that were to leave may be too few, or have nowhere to go. So at each sample, this
+/// share of all joins them.
+const CUT_RISES_BY: f32 = 0.03;
 /// A node that has overflowed takes no shard for this long, whatever room it seems to have.
 const CLOSED_US: u64 = 60_000_000;
 /// It then takes only those that it has room for, until it has had room for this long.
 const WARY_US: u64 = 30_000_000;
 
+/// What the node makes of its own state.
+#[derive(Clone, Copy)]
+pub(super) struct Strain {
+    /// The share of its capacity that following one shard takes. Leading it takes as much again.
+    pub per_share: f32,
+    /// Fewer shards would help it.
+    pub would_gain: bool,
+    /// It can compare itself with other leaders.
+    pub has_rivals: bool,
+    pub is_slow: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Overflow {
-    short_for: u32,
+    pressed_for: u32,
     surge_for: u32,
+    /// While it overflows: how many shards it will go on leading.
+    keeps: Option<usize>,
+    /// The shards whose turns are below this, from 0 to 1, are to leave or have left.
+    cut: f32,
     closed_until_us: u64,
     wary_until_us: u64,
-    pub is_overflowing: bool,
 }
 
 impl Overflow {
-    /// `would_gain` says whether fewer shards would help it, and `overworked` is the share of its
-    /// peers that are.
-    pub fn note(&mut self, now_us: u64, latest: Sample, would_gain: bool, overworked: f32) {
-        let count = |samples: u32, holds: bool, most| match holds {
-            true => (samples + 1).min(most),
-            false => samples.saturating_sub(1),
+    pub fn note(&mut self, now_us: u64, latest: Sample, strain: Strain) {
+        self.surge_for = match latest.short_elsewhere >= SURGE_SHARDS {
+            true => (self.surge_for + 1).min(AFTER_SURGE_SAMPLES),
+            false => self.surge_for.saturating_sub(1),
         };
-        let is_surge = latest.short_elsewhere >= SURGE_SHARDS || overworked >= SURGE_PEERS;
-        self.surge_for = count(self.surge_for, is_surge, AFTER_SURGE_SAMPLES);
-        let is_short_alone = latest.is_short_here && self.surge_for == 0;
-        self.short_for = count(self.short_for, is_short_alone, BEGINS_AT_SAMPLES);
-        let least = if self.is_overflowing { ENDS_AT_SAMPLES + 1 } else { BEGINS_AT_SAMPLES };
-        self.is_overflowing = would_gain && self.short_for >= least;
-        if self.is_overflowing {
+        let busy = strain.per_share * (latest.replicas + latest.leaders) as f32;
+        let is_pressed = strain.would_gain && (latest.is_short_here || busy >= SATURATED_FROM);
+        let is_alone = latest.is_short_here && strain.has_rivals && self.surge_for == 0;
+        self.pressed_for = match is_pressed {
+            true => self.pressed_for + if is_alone { ALONE_WEIGHT } else { 1 },
+            false => self.pressed_for.saturating_sub(1),
+        }
+        .min(BEGINS_AT_SAMPLES);
+
+        if self.is_overflowing() {
+            self.cut += CUT_RISES_BY;
+        } else if self.pressed_for == BEGINS_AT_SAMPLES {
+            let keeps = *self.keeps.insert(room_for(latest, strain));
+            let left = 1.0 - if self.is_closed(now_us) { self.cut.min(1.0) } else { 0.0 };
+            self.cut = 1.0 - left * keeps as f32 / latest.leaders.max(1) as f32;
+        }
+        let is_over = !strain.would_gain || self.pressed_for == 0;
+        if self.keeps.take_if(|keeps| latest.leaders <= *keeps || is_over).is_some() {
+            self.pressed_for = 0;
+        }
+        if self.is_overflowing() {
             self.closed_until_us = now_us + CLOSED_US;
         }
+    }
+
+    /// See [`NodeHealth::overflow_percent`](crate::health::NodeHealth::overflow_percent).
+    pub fn percent(&self) -> u8 {
+        self.keeps.map_or(0, |_| (100.0 * self.cut.min(1.0)).ceil() as u8)
+    }
+
+    fn is_overflowing(&self) -> bool {
+        self.keeps.is_some()
     }
 
     /// The node has just been found full.
@@ -61,35 +105,71 @@ impl Overflow {
         now_us < self.closed_until_us
     }
 
-    /// Whether it should count as strained, so that even its own shards return only into room.
+    /// Whether even its own shards should return only into room.
     pub fn is_wary(&self, now_us: u64) -> bool {
         now_us < self.wary_until_us
     }
 }
 
-#[test]
-fn a_node_overflows_only_if_its_lack_lasts_and_fewer_shards_would_help_and_others_cope() {
-    let overflows = |samples: u64, short_elsewhere, would_gain, overworked| {
-        let mut overflow = Overflow::default();
-        let short = Sample { is_short_here: true, short_elsewhere, ..Sample::default() };
-        (0..samples)
-            .for_each(|it| overflow.note(it * Sample::EVERY_US, short, would_gain, overworked));
-        overflow.is_overflowing
-    };
-    assert!(overflows(20, 0.2, true, 0.1));
-    assert!(!overflows(19, 0.2, true, 0.1));
-    assert!(!overflows(500, 0.5, true, 0.1));
-    assert!(!overflows(500, 0.2, false, 0.1));
-    assert!(!overflows(500, 0.2, true, 0.4));
+/// How many shards it should go on leading. It decides that once, since a backlog keeps it busy for
+/// a while after they have left. That backlog may have begun already, so at most half leave.
+fn room_for(latest: Sample, strain: Strain) -> usize {
+    let fit = ((RELIEVED_AT / strain.per_share) as usize).saturating_sub(latest.replicas);
+    let kept = fit.max(latest.leaders / 2).min(latest.leaders.saturating_sub(1));
+    if strain.is_slow { 0 } else { kept }
 }
 
-#[test]
-fn a_hiccup_of_the_others_every_few_seconds_hides_no_overflow() {
-    let mut overflow = Overflow::default();
-    for sample in 0..30 {
-        let short_elsewhere = if sample % 15 == 0 { 1.0 } else { 0.0 };
-        let short = Sample { is_short_here: true, short_elsewhere, ..Sample::default() };
-        overflow.note(sample * Sample::EVERY_US, short, true, 0.0);
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn short() -> Sample {
+        let lacking = Sample { is_short_here: true, short_elsewhere: 0.2, ..Sample::default() };
+        Sample { replicas: 32, leaders: 16, ..lacking }
     }
-    assert!(overflow.is_overflowing);
+
+    fn strain(busy: f32) -> Strain {
+        Strain { per_share: busy / 48.0, would_gain: true, has_rivals: true, is_slow: false }
+    }
+
+    /// At which sample it begins to overflow, and how many shards it then keeps.
+    fn onset(sample: impl Fn(u64) -> Sample, strain: Strain) -> Option<(u64, usize)> {
+        let mut overflow = Overflow::default();
+        (1..500).find_map(|it| {
+            overflow.note(it * Sample::EVERY_US, sample(it), strain);
+            Some((it, overflow.keeps?))
+        })
+    }
+
+    #[test]
+    fn a_node_overflows_soon_if_it_alone_lacks_credit_and_otherwise_only_if_its_load_lasts() {
+        let (surge, coping) = (
+            Sample { short_elsewhere: 0.5, ..short() },
+            Sample { is_short_here: false, ..short() },
+        );
+        assert_eq!(onset(|_| short(), strain(0.75)), Some((10, 14)));
+        assert_eq!(onset(|_| short(), strain(1.0)), Some((10, 8)));
+        assert_eq!(onset(|_| surge, strain(1.0)), Some((80, 8)));
+        assert_eq!(onset(|_| short(), Strain { has_rivals: false, ..strain(1.0) }), Some((80, 8)));
+        assert_eq!(onset(|_| coping, strain(0.81)), Some((80, 10)));
+        assert_eq!(onset(|_| coping, strain(0.79)), None);
+        assert_eq!(onset(|_| short(), Strain { would_gain: false, ..strain(1.0) }), None);
+    }
+
+    #[test]
+    fn a_hiccup_of_the_others_every_few_seconds_hides_no_overflow() {
+        let sample = |it| Sample { short_elsewhere: f32::from(it % 15 == 1), ..short() };
+        assert_eq!(onset(sample, strain(1.0)), Some((11, 8)));
+    }
+
+    #[test]
+    fn a_backlog_does_not_make_it_give_more_away_than_it_meant_to() {
+        let mut overflow = Overflow::default();
+        let mut sample = short();
+        for it in 0..25 {
+            overflow.note(it * Sample::EVERY_US, sample, strain(1.0));
+            sample.leaders -= usize::from(overflow.is_overflowing());
+        }
+        assert_eq!(sample.leaders, 8);
+    }
 }

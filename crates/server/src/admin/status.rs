@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Context;
 use onetrip_driver::Histogram;
 use onetrip_protocol::geography::Geography;
-use onetrip_protocol::health::Condition;
+use onetrip_protocol::health::{Condition, NodeHealth};
 use onetrip_protocol::ids::{Index, NodeId, Region, Regions, ReplicaId, ShardId, Term, majority};
 use onetrip_protocol::node::{ClusterMap, Member, MemberState, Phase};
 use onetrip_protocol::replica::Counters;
@@ -292,7 +292,7 @@ impl ClusterStatus {
             place: config.places.of(map, node).into(),
             disk_nearly_full: server.full_disks.is_nearly_full(node.id),
             cordoned: config.cordoned.contains(&node.id),
-            ..NodeStatus::new(map, node, &reports, &shards)
+            ..NodeStatus::new(map, node, &reports, &shards, server.node_state().health.of(node.id))
         };
         let nodes: Vec<_> = map.present().map(describe).collect();
         let restoring = reports.values().any(|report| report.is_restoring);
@@ -467,6 +467,7 @@ impl NodeStatus {
         member: &Member,
         reports: &Reports,
         shards: &[ShardStatus],
+        health: &NodeHealth,
     ) -> NodeStatus {
         let listed = NodeStatus {
             name: member.name.clone(),
@@ -489,10 +490,11 @@ impl NodeStatus {
         let statuses = || report.replicas.iter().map(|replica| &replica.status);
         let total =
             |count: fn(&Counters) -> u64| statuses().map(|status| count(&status.counters)).sum();
+        let is_slow = report.condition == Condition::Slow || health.delays_requests();
         let state = match (report.phase, member.state) {
             _ if report.condition == Condition::Leaving => "leaving",
             _ if report.condition == Condition::Stalled => "stalled",
-            (Phase::Running, MemberState::Active) if report.condition == Condition::Slow => "slow",
+            (Phase::Running, MemberState::Active) if is_slow => "slow",
             (Phase::Running, MemberState::Active) => "running",
             (Phase::Running, _) => "draining",
             _ => "starting",

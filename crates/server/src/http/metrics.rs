@@ -293,7 +293,7 @@ impl Reading {
         out.gauge(
             "node_slow",
             "1 while this node lags far behind its peers, or lately did.",
-            is(Condition::Slow),
+            is(Condition::Slow).max(own_health.delays_requests().into()),
         )?;
         let error_ms = self.report.clock_error_ms;
         out.gauge(

@@ -226,7 +226,9 @@ async fn why_not_ready(server: &Server) -> Option<String> {
         return Some(why.into());
     }
     match server.is_cluster_restoring().await {
-        Some(is_restoring) => is_restoring.then(|| RESTORING.into()),
+        Some(true) => Some(RESTORING.into()),
+        Some(false) => (node_state.is_too_slow_for_clients)
+            .then(|| "slow: other nodes of this region answer sooner".into()),
         None => Some("stalled: the store does not answer".into()),
     }
 }

@@ -80,6 +80,7 @@ impl Server {
             health: Arc::default(),
             up: vec![id],
             spared_owners: Vec::new(),
+            is_too_slow_for_clients: false,
             down_since: Default::default(),
             starts: Default::default(),
         }));

@@ -22,6 +22,8 @@ pub struct NodeState {
     pub up: Vec<NodeId>,
     /// See [`onetrip_protocol::node::Node::spared_owners`].
     pub spared_owners: Vec<NodeId>,
+    /// See [`onetrip_protocol::node::Node::is_too_slow_for_clients`].
+    pub is_too_slow_for_clients: bool,
     /// When each other node was last up, by [`onetrip_pacing::time_awake`].
     pub down_since: BTreeMap<NodeId, Duration>,
     /// The latest start of each peer that this node has heard.

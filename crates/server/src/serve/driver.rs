@@ -335,6 +335,7 @@ impl Driver {
             geography: node.geography().clone(),
             health: Arc::new(health),
             spared_owners: node.spared_owners(now_us),
+            is_too_slow_for_clients: node.is_too_slow_for_clients(now_us),
             up,
         };
         if new == *old {
@@ -359,13 +360,15 @@ impl Driver {
                 new.health.clone(),
             );
             let (was, is) = (old.health.of(server.id), new.health.of(server.id));
-            let told = |it: &NodeHealth| (it.condition, it.load, it.is_overflowing);
+            let told = |it: &NodeHealth| {
+                (it.condition, it.load, it.overflow_percent > 0, it.delays_requests())
+            };
             if told(was) != told(is) {
                 tracing::info!(
                     condition = ?is.condition,
                     load = ?is.load,
                     slow_by_us = is.slow_by_us,
-                    is_overflowing = is.is_overflowing,
+                    overflow_percent = is.overflow_percent,
                     lag = ?node.lag(),
                     "this node's health has changed"
                 );

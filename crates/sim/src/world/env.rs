@@ -75,6 +75,8 @@ pub struct Env<'a> {
     pub load: f32,
     /// The share of its commands that a node would say span shards.
     pub share_across_shards: f32,
+    /// By node: how many shards it led and lacked credit for, at its last sample.
+    pub short_of_credit: [usize; Host::MAX],
     pub now_us: u64,
     pub dice: Dice,
     pub agenda: Agenda<Event>,
@@ -120,6 +122,7 @@ impl<'a> Env<'a> {
             finalized_us: setup.finalized_us,
             load: 0.0,
             share_across_shards: 0.0,
+            short_of_credit: [0; _],
             now_us: 0,
             cache: Cache::new(dice.fork()),
             dice,

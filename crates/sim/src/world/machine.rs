@@ -79,6 +79,8 @@ pub struct Machine {
     pub cold_share: f32,
     /// How much work it can do, as a share of what others can.
     pub capacity: f32,
+    /// For how long it would say that its host stops it.
+    pub stop_us: u64,
 }
 
 pub struct Process {
@@ -131,6 +133,7 @@ impl Machine {
             cordoned: Vec::new(),
             cold_share: 0.0,
             capacity: 1.0,
+            stop_us: 0,
         }
     }
 
@@ -391,17 +394,20 @@ impl Machine {
             (statuses.len(), statuses.iter().filter(|status| status.is_leader).count());
         let slowness = env.network.slowness[usize::from(self.id)];
         let work = env.load * (1.0 + leaders as f32 / replicas.max(1) as f32) / 2.0 / self.capacity;
+        let short = if work > 1.0 { leaders } else { 0 };
+        env.short_of_credit[usize::from(self.id)] = short;
+        let short_elsewhere = env.short_of_credit.iter().sum::<usize>() - short;
         let sample = Sample {
             busy: work.min(1.0),
             replicas,
             leaders,
             core_wait_us: slowness.cores_us,
-            stop_us: 0,
+            stop_us: self.stop_us,
             offered: (1000.0 * env.load) as u64,
             across_shards: (1000.0 * env.load * env.share_across_shards) as u64,
             cold_share: self.cold_share,
-            short_elsewhere: 0.0,
-            is_short_here: work > 1.0 && leaders > 0,
+            short_elsewhere: short_elsewhere as f32 / f32::from(env.setup.shards),
+            is_short_here: short > 0,
             sync_us: slowness.sync_us,
             is_behind: statuses.iter().any(|status| status.is_behind),
         };

@@ -187,7 +187,8 @@ impl Node {
             sent_us: now_us,
             dated: self.dates.show(now_us),
             echo: peer.map(|it| it.echo(now_us, self.restarts_of(to, it), self.is_seated(now_us))),
-            wants_answer: peer.is_none_or(|peer| !self.has_news_of_us(peer)),
+            wants_answer: peer
+                .is_none_or(|it| !self.has_news_of_us(it) || self.must_hear_of_lag(to, it)),
             config_hash: self.config_hash,
             first_config: self.map().is_none().then(|| self.settings.first_config.clone()),
             knows: self.map().map(|map| (map.cluster, map.version)),

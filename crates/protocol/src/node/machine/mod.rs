@@ -3,12 +3,13 @@
 mod contacts;
 mod currency;
 mod heartbeats;
+mod neighbours;
 mod starting;
 mod stop_note;
 mod stopping;
 mod waiting;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 pub use self::starting::Bootstrap;
 use self::stop_note::LastStop;
@@ -27,7 +28,7 @@ use super::reconcile::shards_to_join;
 use super::sleep::Sleeps;
 use crate::calendar::Calendar;
 use crate::geography::Geography;
-use crate::health::{Condition, Health, NodeHealth};
+use crate::health::{Condition, Health, Load, NodeHealth};
 use crate::ids::{NodeId, Now, Region, Regions, ReplicaId, ShardId};
 use crate::replica::Resumable;
 
@@ -72,6 +73,8 @@ pub struct Node {
     monitor: Monitor,
     /// What its heartbeats say.
     own_health: NodeHealth,
+    /// Since when they have said that it [delays requests](NodeHealth::delays_requests).
+    lagging_since_us: Option<u64>,
     /// Whether each local replica is a voter.
     held: BTreeMap<ShardId, bool>,
     /// The local replicas that are voters.
@@ -151,6 +154,7 @@ impl Node {
             bootstrap_request: BootstrapRequest::default(),
             lsn,
             own_health: NodeHealth::default(),
+            lagging_since_us: None,
             held: BTreeMap::new(),
             seats: Vec::new(),
             seated_us: None,
@@ -246,9 +250,11 @@ impl Node {
             health.condition = health.condition.max(Condition::Stalled);
         }
         // Links come and go all the time in a large cluster that is starting or overloaded.
-        let major = |it: &NodeHealth| (it.condition, it.load, it.is_cordoned);
+        let major = |it: &NodeHealth| (it.condition, it.load, it.delays_requests());
         self.has_news |= major(&health) != major(&self.own_health);
         self.has_minor_news |= health != self.own_health;
+        let since_us = self.lagging_since_us.unwrap_or(now_us);
+        self.lagging_since_us = health.delays_requests().then_some(since_us);
         self.own_health = health;
     }
 
@@ -294,8 +300,7 @@ impl Node {
         let peers = Vec::from_iter(working.map(|peer| PeerLag {
             lag: peer.lag,
             is_slow: peer.health.condition == Condition::Slow,
-            is_overworked: peer.health.is_overworked(),
-            is_in_own_region: peer.region == self.settings.region,
+            is_busy: peer.health.load > Load::Light,
         }));
         self.monitor.note_sample(now_us, sample, &peers);
         self.has_news |= self.monitor.load_tracker.has_just_fallen_behind();
@@ -314,31 +319,6 @@ impl Node {
             .chain([self.settings.id])
             .filter(|&node| self.is_up(node, now_us))
             .collect()
-    }
-
-    /// The nodes of this region that are catching up or being rebuilt, if the others can spare them
-    /// their work as [owners](crate::forwarding). Entries and copies fill their links and cores.
-    ///
-    /// Each deputy gets at most a third more to forward, so at most one node in four is spared.
-    pub fn spared_owners(&self, now_us: u64) -> Vec<NodeId> {
-        let Some(map) = self.map() else { return Vec::new() };
-        let region = map.present().filter(|node| node.region == self.settings.region);
-        let working = region.filter(|node| self.is_up(node.id, now_us)).filter_map(|node| {
-            let peer = self.peers.get(&node.id).map(|peer| (&peer.health, &peer.voter_of));
-            let own = (&self.own_health, &self.record.voter_of);
-            let (health, voter_of) = if node.id == self.settings.id { own } else { peer? };
-            (health.condition < Condition::Slow).then_some((node.id, health.condition, voter_of))
-        });
-        let working = Vec::from_iter(working);
-        // A shard that is only being moved still has its voter.
-        let served = BTreeSet::from_iter(working.iter().flat_map(|it| it.2).copied());
-        let holders = (0..).zip(map.hosts_in(self.settings.region));
-        let unserved = holders.filter(|(shard, _)| !served.contains(shard));
-        let rebuilt = BTreeSet::from_iter(unserved.map(|(_, holder)| holder));
-        let behind =
-            working.iter().filter(|it| it.1 == Condition::CatchingUp || rebuilt.contains(&it.0));
-        let behind = Vec::from_iter(behind.map(|it| it.0));
-        if 4 * behind.len() <= working.len() { behind } else { Vec::new() }
     }
 
     /// It is a voter of every shard that the map gives it, and that is at least one.

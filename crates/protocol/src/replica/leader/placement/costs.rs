@@ -44,6 +44,17 @@ pub fn health_of<'a>(core: &Core, cx: &'a Context, region: Region) -> &'a NodeHe
     voter.map_or(NodeHealth::WELL, |voter| cx.surroundings.health.of(voter.node()))
 }
 
+/// When this shard moves if a node's shards move one after another, from 0 to 1. Multiples of the
+/// golden ratio leave evenly spaced fractions, whichever shards a node has.
+pub fn turn(core: &Core) -> f64 {
+    (f64::from(core.shard) * 0.618_034).fract()
+}
+
+/// Whether this shard is among those that our node has no room to lead.
+pub fn is_in_overflow(core: &Core, cx: &Context) -> bool {
+    100.0 * turn(core) < f64::from(health_of(core, cx, core.id.region()).overflow_percent)
+}
+
 /// The regions whose voter the voter of `from` can reach, its own among them.
 pub fn reached_from(core: &Core, cx: &Context, from: Region) -> Regions {
     let (voters, health) = (&core.committed.members.voters, &cx.surroundings.health);
@@ -150,7 +161,7 @@ fn rank_given(
     let is_leader = core.known_leader() == Some(core.id);
     let own = health_of(core, cx, core.id.region());
     let is_slow_leader = is_leader && own.condition == Condition::Slow;
-    let is_overflowing = is_leader && own.is_overflowing;
+    let is_overflowing = is_leader && is_in_overflow(core, cx);
     let no_help = match (is_overflowing, is_slow_leader) {
         (true, _) => without_room(core, cx, up),
         (false, true) => too_far_to_help(core, cx, &geography, up),
@@ -174,15 +185,19 @@ fn rank_given(
         let is_extra = !is_incumbent
             && up.contains(core.id.region())
             && assignment.is_some_and(|assignment| match assignment.usual == region {
-                true => health.is_strained && !must_share,
+                true => health.is_strained && !must_share || health.is_on_trial(),
                 false => is_slow_leader || up.contains(assignment.usual),
             });
+        // A lull may be all that leaves it room.
+        let is_crowded = health.load == Load::Busy
+            && health.is_strained
+            && assignment.is_some_and(|it| it.usual != region);
         let faults = [
             (assignment.is_some_and(|assignment| assignment.now != region), UNASSIGNED),
             (!pinned.is_empty() && !pinned.contains(region), UNASSIGNED),
             (is_unwell, UNWELL),
             (!callers.is_empty() && !reached_from(core, cx, region).covers(callers), UNWELL),
-            (is_extra && health.load == Load::Full, NO_GAIN),
+            (is_extra && (health.load == Load::Full || is_crowded), NO_GAIN),
             (no_help.contains(region), NO_GAIN),
             (health.is_cordoned, CORDONED),
         ];
@@ -206,13 +221,14 @@ fn without_room(core: &Core, cx: &Context, up: Regions) -> Regions {
 }
 
 /// The regions that a slow leader should not hand off to. Its shards go no further than they would
-/// if it died, and only where distance and slowness cost clients less than its own do. But the
-/// operator has accepted the distance of `leader_regions`.
+/// if all slow nodes died, and only where distance and slowness cost clients less than its own do.
+/// But the operator has accepted the distance of `leader_regions`.
 fn too_far_to_help(core: &Core, cx: &Context, geography: &Geography, up: Regions) -> Regions {
     let (here, quorum) = (core.id.region(), majority(core.settings.regions));
     let others = up.without(Regions::NONE.with(here));
     let beyond_us = |region, up| geography.beyond_floors_us(region, up, quorum);
-    let least_us = others.iter().map(|region| beyond_us(region, others)).min().unwrap_or(0);
+    let sound = others.iter().filter(|&it| health_of(core, cx, it).condition != Condition::Slow);
+    let least_us = sound.map(|region| beyond_us(region, others)).min().unwrap_or(0);
     let slow_by_us = |region| health_of(core, cx, region).slow_by_us;
     let delay_us = |region| beyond_us(region, up) + slow_by_us(region);
     let is_too_far = |&region: &Region| {

@@ -44,9 +44,12 @@ const SHEDDING_SPAN: f64 = 2.0;
 /// In place of that if it cannot keep up. Each moment then adds to the backlog that the next leader
 /// must work off with a cold cache.
 const URGENT_SHEDDING_SPAN: f64 = 0.5;
-/// The time over which a sound node that overflows would give all its shards away, and over which
-/// it takes them back. It stops as soon as it keeps up, or is full again.
+/// The time over which a node that has overflowed takes its shards back from a far region. It stops
+/// as soon as it is full again.
 const OVERFLOW_SPAN: f64 = 8.0;
+/// The time over which a node that has been slow takes its shards back from leaders that cope. If
+/// it is still unfit, it finds out while most are safe.
+const TRIAL_SPAN: f64 = 30.0;
 
 /// Watches where the lead and the witnesses are, and moves them.
 #[derive(Default)]
@@ -155,6 +158,11 @@ impl Rebalancer {
         // The ranking counts barred voters, but a leader needs a quorum of others to let them in.
         let would_strand = |region| !has_quorum(core, cx, region) && has_quorum(core, cx, here);
         ranking.retain(|&(region, _)| candidates.contains(region) && !would_strand(region));
+        // Its backlog grows meanwhile, so it does not wait for the best place to catch up.
+        let is_urgent = is_swamped(core, cx) || costs::is_in_overflow(core, cx);
+        let voters = &core.committed.members.voters;
+        let is_at_hand = |it: Region| group.may_take_over_soon(core, voters[usize::from(it)]);
+        ranking.retain(|&(region, _)| !is_urgent || region == here || is_at_hand(region));
         let Some((better, is_slight)) = costs::better_leader(&ranking, here) else {
             self.misplaced_since_us = None;
             return if is_informed && up == ready { Balance::Steady } else { Balance::Changing };
@@ -162,10 +170,10 @@ impl Rebalancer {
 
         // The backlog of a stall drains by itself, so the wait begins only once the stall is over.
         // But if links are down, the quorum that is left may be a slow one, and its stalls never
-        // end. Nor do those of our own disk, for which the others do not wait.
+        // end. Nor do those of our own disk, for which the others do not wait, or of our overload.
         let is_disk_behind = core.raft.persisted_index() < core.raft.commit_index();
         let is_lagging = group.tail.is_lagging(core, cx.now) && !is_disk_behind;
-        let is_stall = is_lagging && !followers.is_log_moving(core) && reaches_all;
+        let is_stall = is_lagging && !followers.is_log_moving(core) && reaches_all && !is_urgent;
         self.misplaced_since_us.take_if(|_| is_stall);
         let mut since_us = *self.misplaced_since_us.get_or_insert(cx.now.mono_us);
         // Each handoff holds writes up, so the node that was elected in a dead one's place keeps
@@ -193,12 +201,12 @@ impl Rebalancer {
 
         // Requests wait while the transferee takes whatever it lacks of the log, unless it is we
         // who hold that up.
-        let transferee = core.committed.members.voters[usize::from(better)];
+        let transferee = voters[usize::from(better)];
         let is_quick =
             group.may_take_over(core, transferee) && (!is_lagging || !self.ability.can_commit());
         // But under an overload the log never stops lagging, and moving is the cure. So is it for a
         // region that cannot write at all. And for a leader that must leave, an election is worse.
-        let is_pressed = is_swamped(core, cx) || has_waited(delay + 1.0) && needs_relief(core, cx);
+        let is_pressed = is_urgent || has_waited(delay + 1.0) && needs_relief(core, cx);
         let is_worth_a_pause = (alive != up || is_pressed || must_leave)
             && followers.is_log_moving(core)
             && group.may_take_over_soon(core, transferee);
@@ -303,9 +311,12 @@ fn delay(core: &Core, cx: &Context, to: Region, (up, alive): (Regions, Regions))
         condition(core.id.region()),
         spreading::is_busy(core, cx, Regions::all(core.settings.regions)),
     );
-    let is_usual =
-        spreading::assignment(core, cx, alive).is_some_and(|assignment| assignment.usual == to);
-    let is_overflowing = health(core.id.region()).is_overflowing;
+    let usual = spreading::assignment(core, cx, alive).map(|assignment| assignment.usual);
+    let is_usual = usual == Some(to);
+    let is_between_stand_ins = usual.is_some_and(|it| up.contains(it) && it != core.id.region())
+        && !is_usual
+        && !health(core.id.region()).is_cordoned;
+    let is_overflowing = costs::is_in_overflow(core, cx);
     let (first, span) = match own {
         // A node is slow only after more than a second of evidence, so there is nothing to wait
         // for.
@@ -313,12 +324,19 @@ fn delay(core: &Core, cx: &Context, to: Region, (up, alive): (Regions, Regions))
         // The room that is left for an overflow is scarce, and soon taken.
         Condition::Slow if is_swamped(core, cx) && !is_overflowing => (0.0, URGENT_SHEDDING_SPAN),
         Condition::Slow => (0.0, SHEDDING_SPAN),
-        _ if is_overflowing => (0.0, OVERFLOW_SPAN),
+        _ if is_overflowing => (0.0, SHEDDING_SPAN),
         // Nodes hear of a death at different times, and for a moment it looks like a link that is
         // down.
         _ if alive != up || !is_busy => (1.0, 0.0),
+        // The shard has moved once already, and the room that has appeared may not last.
+        _ if is_between_stand_ins && !health(core.id.region()).is_overworked() => {
+            (OUTAGE_DELAY, COLD_NODE_SPAN)
+        }
         _ if health(to).is_strained && !spreading::is_free_here(core, cx, up) => {
             (1.0, OVERFLOW_SPAN)
+        }
+        _ if health(to).is_on_trial() && !health(core.id.region()).is_overworked() => {
+            (1.0, TRIAL_SPAN)
         }
         // When a whole cluster has just started, all are recovering, and leaders must still spread
         // promptly.
@@ -327,6 +345,5 @@ fn delay(core: &Core, cx: &Context, to: Region, (up, alive): (Regions, Regions))
         // A stand-in has led nothing, so its links for the log are as idle as a returning node's.
         _ => (0.25, COLD_NODE_SPAN),
     };
-    // Multiples of the golden ratio leave evenly spaced fractions, whichever shards a node has.
-    first + span * (f64::from(core.shard) * 0.618_034).fract()
+    first + span * costs::turn(core)
 }
