@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use onetrip_protocol::health::LossWait;
+use onetrip_protocol::health::{Load, LossWait, NodeHealth};
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::version::Version;
 use onetrip_transport::Losses;
@@ -70,6 +70,9 @@ impl LossyLinks {
             for (to, losses) in server.endpoint.losses() {
                 let is_measured = losses.is_long && node_state.up.contains(&to);
                 let history = histories.entry(to).or_default();
+                if [server.id, to].iter().any(|&it| drops_packets(node_state.health.of(it))) {
+                    history.excused_looks = history.shares.len();
+                }
                 links.extend(history.judge(Instant::now(), to, losses, is_measured));
             }
             if !links.is_empty() && server.version.has(Version::V0_7) {
@@ -80,12 +83,20 @@ impl LossyLinks {
     }
 }
 
+/// Whether the node is short of cores. It then loses packets on whichever links carry the most, so
+/// the loss would follow the leaders wherever they went.
+fn drops_packets(health: &NodeHealth) -> bool {
+    health.load == Load::Full || health.delays_requests()
+}
+
 #[derive(Default)]
 struct History {
     /// As of the last look.
     losses: Losses,
     /// The share that was lost between each two of the last looks, newest first.
     shares: [f64; 32],
+    /// So many of those are from before one end last [dropped packets](drops_packets).
+    excused_looks: usize,
     /// When it was last found costly, and how it was then.
     avoided: Option<(Instant, LossyLink)>,
 }
@@ -112,7 +123,9 @@ impl History {
         let resends_share = if is_on_quic { RESENDS_SHARE_ON_QUIC } else { RESENDS_SHARE_ON_TCP };
         let wait = [(resends_share, LossWait::Resend), (PARITY_SHARE_ON_QUIC, LossWait::Parity)]
             .into_iter()
-            .find_map(|(share, wait)| loses(share, COSTLY_LOOKS).then_some(wait));
+            .find_map(|(share, wait)| loses(share, COSTLY_LOOKS).then_some(wait))
+            .filter(|_| self.excused_looks == 0);
+        self.excused_looks = self.excused_looks.saturating_sub(1);
         let is_named = loses(NAMED_SHARE, NAMED_LOOKS);
         let lost_per_million = (recent_share * 1e6) as u32;
         let link = LossyLink { to, lost_per_million, is_on_quic, wait };
@@ -139,6 +152,18 @@ mod tests {
             losses.recent_share = share_at(look).max(losses.recent_share * 0.97);
             history.judge(began + LOOK_EVERY * look, 1, losses, true).map(|it| it.wait)
         }))
+    }
+
+    #[test]
+    fn loss_at_a_node_that_lacks_cores_is_named_but_moves_nothing() {
+        let mut history = History { excused_looks: 32, ..History::default() };
+        let mut losses = Losses { recent_share: 0.02, ..Losses::default() };
+        let looks = Vec::from_iter((0..33).map(|_| {
+            losses.sent_packets += 100_000;
+            losses.resent_packets += 2_000;
+            history.judge(Instant::now(), 1, losses, true).map(|it| it.wait)
+        }));
+        assert_eq!(looks[31..], [Some(None), Some(Some(LossWait::Resend))]);
     }
 
     #[test]
