@@ -71,6 +71,11 @@ impl Client {
         self.shards.avoid(nodes);
     }
 
+    /// What [`Client::avoid`] was last given.
+    pub fn avoided(&self) -> Vec<NodeId> {
+        self.shards.avoided()
+    }
+
     /// From now on, refuses the writes that may grow these shards by more than they can spare.
     pub fn set_full_shards(&self, shards: BTreeMap<ShardId, Spare>) {
         self.shards.full.set(shards);

@@ -148,6 +148,10 @@ impl Shards {
         self.reroute(&routing, |_| {});
     }
 
+    pub fn avoided(&self) -> Vec<NodeId> {
+        self.routing.lock().avoided.clone()
+    }
+
     pub fn avoid(&self, nodes: Vec<NodeId>) {
         let mut routing = self.routing.lock();
         if routing.avoided != nodes {

@@ -10,6 +10,7 @@ use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use onetrip_commands::slots_of_shard;
+use onetrip_protocol::assignment;
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::node::ClusterMap;
 use parking_lot::Mutex;
@@ -81,9 +82,15 @@ impl Directory {
             .collect()
     }
 
-    /// Gives every slot to the node that keeps this region's session with its shard, or else to
-    /// one that serves. If none does, this node takes them all, since the client has reached it.
-    pub(crate) fn listings(&self, map: &ClusterMap, now: Instant) -> Vec<Listing> {
+    /// Gives every slot to the node that keeps this region's session with its shard: the holder of
+    /// its replica, or a deputy if that is silent or `avoided`. If no node serves, this one takes
+    /// them all, since the client has reached it.
+    pub(crate) fn listings(
+        &self,
+        map: &ClusterMap,
+        avoided: &[NodeId],
+        now: Instant,
+    ) -> Vec<Listing> {
         let Some(region) = map.node(self.own).map(|own| own.region) else { return Vec::new() };
         let entries = self.entries.lock().clone();
         let serves = |node: &NodeId| {
@@ -99,14 +106,18 @@ impl Directory {
             Some(Listing { node, address: entries.get(&node)?.0.clone(), slots: Vec::new() })
         };
         let mut listings: Vec<Listing> = nodes.into_iter().filter_map(listing).collect();
-        let mut stand_ins = (0..listings.len()).cycle();
+        let mut usable = Vec::from_iter(listings.iter().map(|listing| listing.node));
+        if !usable.iter().all(|node| avoided.contains(node)) {
+            usable.retain(|node| !avoided.contains(node));
+        }
         let hosts = map.hosts_in(region);
         for shard in 0..map.shards() {
-            let host = hosts.get(usize::from(shard));
-            let position = listings.iter().position(|listing| Some(&listing.node) == host);
-            let Some(position) = position.or_else(|| stand_ins.next()) else { break };
-            let (ranges, slots) =
-                (&mut listings[position].slots, slots_of_shard(shard, map.shards()));
+            let host = hosts.get(usize::from(shard)).copied().unwrap_or(self.own);
+            let owner = assignment::owner(shard, host, &usable);
+            let Some(listing) = listings.iter_mut().find(|it| Some(it.node) == owner) else {
+                break;
+            };
+            let (ranges, slots) = (&mut listing.slots, slots_of_shard(shard, map.shards()));
             match ranges.last_mut() {
                 Some(last) if last.end() + 1 == *slots.start() => {
                     *last = *last.start()..=*slots.end()
@@ -116,4 +127,23 @@ impl Directory {
         }
         listings
     }
+}
+
+#[test]
+fn a_node_that_is_avoided_is_listed_with_no_slots_unless_all_are() {
+    use onetrip_protocol::node::{BootstrapConfig, Member, MemberState};
+
+    let member = |id| {
+        let (name, state) = (format!("n{id}"), MemberState::Active);
+        Member { id, name: name.clone(), region: 0, address: name, state }
+    };
+    let (regions, bootstrap_nodes) = (vec!["eu".into()], (0..3).map(member).collect());
+    let map = BootstrapConfig { regions, shards: 32, bootstrap_nodes }.map(1);
+    let (directory, now) = (Directory::new(0), Instant::now());
+    (0..3).for_each(|it| directory.announce(it, RedisAddress { host: "h".into(), port: it }, now));
+    let have_slots = |avoided: &[NodeId]| {
+        Vec::from_iter(directory.listings(&map, avoided, now).iter().map(|it| !it.slots.is_empty()))
+    };
+    assert_eq!(have_slots(&[1]), [true, false, true]);
+    assert_eq!(have_slots(&[0, 1, 2]), [true; 3]);
 }

@@ -17,7 +17,7 @@ use crate::shared::Shared;
 
 pub fn cluster(shared: &Shared, args: &[Bytes]) -> Result<Reply, Reply> {
     let (map, own) = (shared.client.map(), shared.directory.own());
-    let listings = || shared.directory.listings(&map, Instant::now());
+    let listings = || shared.directory.listings(&map, &shared.client.avoided(), Instant::now());
     Ok(match (&args[0].to_ascii_uppercase()[..], &args[1..]) {
         (b"KEYSLOT", [key]) => Reply::Int(slot_of_tag(Key::user(key).tag()).into()),
         (b"MYID", []) => Reply::bulk(id(&map, own)),
