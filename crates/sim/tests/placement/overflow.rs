@@ -60,7 +60,7 @@ fn a_leader_that_its_slow_partners_shards_overwhelm_passes_some_on_and_comes_to_
         world.machines[3].capacity = 0.5;
         let moves = run(world, 30);
         let kept = led_in(world, US_WEST)[0];
-        assert_eq!((led, kept), (6, 1), "a second would leave it nothing to spare");
+        assert_eq!((led, kept), (6, 2), "a third would leave it nothing to spare");
         assert_eq!((moves, led_by_region(world)[2]), (led - kept, led - kept));
         assert_eq!(run(world, 130), 0);
     });
