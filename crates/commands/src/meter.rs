@@ -82,8 +82,10 @@ pub struct Meter {
     knows_jobs: Cell<bool>,
     /// That of the request.
     pub release: Cell<crate::Release>,
-    /// The request is one command, so a page of a scan may take all its steps.
+    /// The request is one command, so a page of a scan may take all its steps, and a move more.
     pub allows_long_pages: Cell<bool>,
+    /// What it may take beyond the usual limit.
+    extra_steps: Cell<usize>,
     written_bytes: Cell<usize>,
     written_fields: Cell<usize>,
     /// Once set, the whole request fails with this and changes nothing. Neither `pcall` nor the
@@ -120,9 +122,17 @@ impl Meter {
         self.check("the number of members that this command handles", members, most)
     }
 
+    /// Called between a search and its move, so that a lone command may do as much of each as its
+    /// own limit allows. A third more steps are enough for that.
+    pub fn make_room_for_move(&self) {
+        if self.allows_long_pages.get() {
+            self.extra_steps.set((self.steps() + self.store_steps()).min(limits::STEPS / 3));
+        }
+    }
+
     pub fn charge(&self, steps: usize) -> Result<(), Reply> {
         self.steps.set(self.steps.get().saturating_add(steps));
-        if self.steps.get() <= self.step_limit() && self.store_steps() <= limits::STEPS {
+        if self.steps.get() <= self.step_limit() && self.store_steps() <= self.all_steps() {
             return Ok(());
         }
         Err(self
@@ -157,8 +167,12 @@ impl Meter {
         self.step_limit().saturating_sub(self.steps.get())
     }
 
+    fn all_steps(&self) -> usize {
+        limits::STEPS + self.extra_steps.get()
+    }
+
     fn step_limit(&self) -> usize {
-        let limit = limits::STEPS.saturating_sub(self.store_steps());
+        let limit = self.all_steps().saturating_sub(self.store_steps());
         if self.is_brief.get() { limit.min(limits::BRIEF_STEPS) } else { limit }
     }
 

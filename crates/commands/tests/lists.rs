@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use common::{Counted, Shard, assert_error, ops};
 use onetrip_commands::changes::{Change, StoredKeys};
-use onetrip_commands::{Command, Deadlines, Key, Moment, Outcome, Reply, Version, limits};
+use onetrip_commands::{Command, Deadlines, Key, Moment, Outcome, Release, Reply, Version, limits};
 use rand::prelude::*;
 
 /// Each element is the index that it has at first.
@@ -133,11 +133,19 @@ fn a_script_of_0_1_0_is_replayed_without_the_commands_that_came_later() {
     }
 }
 
-/// Known issue O3563.
 #[test]
-#[should_panic(expected = "over the limit")]
 fn an_insertion_may_search_and_move_as_much_as_each_limit_allows() {
-    assert_eq!(with_list(100_000).run("LINSERT q AFTER 84099 new"), Reply::Int(100_001));
+    let mut shard = Shard::default();
+    for first in (0..116_000).step_by(4_000) {
+        shard.run(&format!(
+            "RPUSH q{}",
+            String::from_iter((first..first + 4_000).map(|n| format!(" {n:030}")))
+        ));
+    }
+    let pivot = format!("{:030}", 99_999);
+    let insert = Command::parse(&["LINSERT", "q", "AFTER", &pivot, "new"], shard.moment()).unwrap();
+    assert_error(shard.submit(&insert), "over the limit");
+    assert_eq!(shard.submit(&insert.under(Release::V0_7)), Reply::Int(116_001));
 }
 
 #[test]

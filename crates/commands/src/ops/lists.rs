@@ -165,6 +165,7 @@ pub fn insert(mut call: Call) -> Answer {
     }
     let search = Search { element: pivot, from_tail: false, matches: 1, within: usize::MAX };
     let Some(index) = search.run(&list, meter)?.pop() else { return Ok(Reply::Int(-1)) };
+    meter.make_room_for_move();
     list.insert(index + offset, element)?;
     count(list.len())
 }
@@ -177,6 +178,7 @@ pub fn remove(mut call: Call) -> Answer {
     let mut indexes = search.run(&list, meter)?;
     indexes.sort_unstable();
     if !indexes.is_empty() {
+        meter.make_room_for_move();
         list.remove(&indexes)?;
     }
     count(indexes.len())
