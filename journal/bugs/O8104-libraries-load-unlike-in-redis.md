@@ -10,11 +10,11 @@
 **Fix.** Names and flags are read as in Redis, and that script has both checks. Libraries that are stored already run as
 before.
 
-**What remains.** `...` is still refused at the top of a library, where Redis gives it no values. A library runs inside
-a function that takes none. That function's text marks a call for release 0.5.0, and is in the fingerprints of 0.4.0's
-tokens, so it cannot change while those are supported.
+A library runs inside a function that takes no `...`. That function's text marks a call for release 0.5.0, and is in the
+fingerprints of 0.4.0's tokens, so it cannot change. Instead, a call's script that does not compile is compiled once more
+with a function that takes them, and is cached under its own text. So no library that loaded before has another script.
+Such a library is refused until the upgrade is finalized, since release 0.5.0 could not call it.
 
-**Test.** `a_load_takes_and_refuses_what_redis_does`, and `known-issues/slow/O8104-library-has-dots-at-its-top.py` for
-what remains.
+**Test.** `a_load_takes_and_refuses_what_redis_does` and `a_library_may_have_dots_at_its_top_once_all_nodes_can_run_it`.
 
-**Cost.** A library that runs a command at its top can no longer be loaded again.
+**Cost.** A library that runs a command at its top can no longer be loaded again. One with `...` is compiled up to twice.

@@ -3,13 +3,14 @@
 mod common;
 
 use common::{Shard, assert_error, op};
+use onetrip_commands::functions::pasted::Pasted;
 use onetrip_commands::functions::{Current, Function, Libraries, Library, Replacement};
 use onetrip_commands::growth::{self, Growth};
 use onetrip_commands::missing_code::{Sender, overtaking_mark};
 use onetrip_commands::restore::Survey;
 use onetrip_commands::token::{self, TokenId};
 use onetrip_commands::transaction::{AttemptId, Change, Step, StepReply, Wanted};
-use onetrip_commands::{Command, Key, Once, Reply};
+use onetrip_commands::{Command, Key, Once, Release, Reply};
 
 fn libraries(version: &str) -> Libraries {
     let source = format!("redis.register_function('version', function() return '{version}' end)");
@@ -93,7 +94,7 @@ fn a_load_takes_and_refuses_what_redis_does() {
             "#!lua {first_line}\n{top} redis.register_function{{function_name = 'f', \
              callback = function() end, {more}}}"
         );
-        let (name, listing) = Library::inspect(source.as_bytes())?;
+        let (name, listing) = Library::inspect(source.as_bytes(), Release::V0_7)?;
         let library = Library::new(source.as_bytes(), Shard::default().submit(&listing))?;
         Ok::<_, Reply>((name, library.functions[0].flags.clone()))
     };
@@ -103,6 +104,19 @@ fn a_load_takes_and_refuses_what_redis_does() {
     }
     assert_error(load("name=a", "redis.call('TIME')", "").unwrap_err(), "while it is loaded");
     assert_error(load("name=a", "", "flag = {'no-writes'}").unwrap_err(), "unknown argument");
+}
+
+#[test]
+fn a_library_may_have_dots_at_its_top_once_all_nodes_can_run_it() {
+    let source = b"#!lua name=dots\nlocal count = select('#', ...) + #{...}\n\
+                   redis.register_function('count', function() return count end)";
+    let (shard, mut stored) = (&mut Shard::default(), Pasted::default());
+    let mut list = |release| shard.submit(&Library::inspect(source, release).unwrap().1);
+    let library = Library::new(source, list(Release::V0_7)).unwrap();
+    assert_error(list(Release::V0_5), "outside a vararg function");
+    stored.libraries.add("dots", library, false).unwrap();
+    let call = stored.call(&["count".into(), "0".into()], false, Default::default()).unwrap();
+    assert_eq!(shard.submit(&Command::single(&call, None, shard.moment()).unwrap()), Reply::Int(0));
 }
 
 #[test]

@@ -24,7 +24,7 @@ pub(crate) use self::calling::{Callables, Functions, is_key, keys_called_by};
 pub(crate) use self::edition::run;
 pub use self::edition::{Current, EDITION_CELL, Edition, Replacement};
 use crate::op::Form;
-use crate::{Command, Op, Reply, is_option, limits, shebang};
+use crate::{Command, Op, Release, Reply, is_option, limits, shebang};
 
 /// What all libraries may take together. Each shard stores them, and a change sends them to all.
 const ALL_BYTES: usize = 512 << 10;
@@ -78,15 +78,22 @@ fn script(source: &[u8], then: &str) -> Bytes {
     [BEFORE.as_bytes(), &shebang::as_lua(source), then.as_bytes()].concat().into()
 }
 
+/// For the script of a library that does not compile: the same, but it may have `...` at its top.
+/// [`BEFORE`] itself must stay as it is, since release 0.5.0 and old tokens know calls by it.
+pub(crate) fn with_varargs(script: &[u8]) -> Option<Vec<u8>> {
+    let (start, library) = (BEFORE.strip_suffix(") ")?, script.strip_prefix(BEFORE.as_bytes())?);
+    Some([start.as_bytes(), b", ...) ", library].concat())
+}
+
 impl Library {
-    /// Its name, and a read whose reply is for [`Library::new`].
-    pub fn inspect(source: &[u8]) -> Result<(String, Command), Reply> {
+    /// Its name, and a read whose reply is for [`Library::new`]. All nodes must know `release`.
+    pub fn inspect(source: &[u8], release: Release) -> Result<(String, Command), Reply> {
         let name = shebang::name(source)?;
         let name = name.ok_or_else(|| Reply::error("ERR Missing library metadata"))?;
-        let command = Command::parse(
-            &[&b"EVAL_RO"[..], &script(source, THEN_LIST), b"0"],
-            Default::default(),
-        );
+        // A space denies it `with_varargs`, which release 0.5.0 would lack for its calls.
+        let space: &[u8] = if release < Release::V0_7 { b" " } else { b"" };
+        let listing = [space, &script(source, THEN_LIST)].concat();
+        let command = Command::parse(&[&b"EVAL_RO"[..], &listing, b"0"], Default::default());
         Ok((checked_name("Library", name.as_bytes())?, command?))
     }
 

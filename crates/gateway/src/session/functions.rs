@@ -154,7 +154,8 @@ impl Session {
             (b"LOAD", [options @ .., source])
                 if options.iter().all(|it| is_option(it, "replace")) =>
             {
-                let ((name, listing), source) = (Library::inspect(source)?, source.clone());
+                let (name, listing) = Library::inspect(source, client.version().release())?;
+                let source = source.clone();
                 let may_replace = !options.is_empty();
                 self.change_libraries(sent, Reply::bulk(&name), async move {
                     let listed = reply_of(client.submit_sent_at(listing, sent).await);
