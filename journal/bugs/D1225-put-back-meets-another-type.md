@@ -19,7 +19,7 @@ the element, so it ends the loan and does not wait. [The journal](../folded-wait
 the options.
 
 A package may give a pop up after its reply was written. No node knows of that element, so only the
-2 s cover it. That is still open, as [D8540](D8540-late-giveup-meets-another-type.md).
+2 s cover it. That was [D8540](D8540-late-giveup-meets-another-type.md).
 
 ## The test
 

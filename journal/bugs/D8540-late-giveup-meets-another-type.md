@@ -12,13 +12,20 @@ from a deletion.
 
 ## The fix
 
-It is open. Holding such a write for the five minutes in which a package may give up would refuse it
-after every pop. The packages would have to confirm their pops, which was not tried.
+The loan stays beside the new value, and outlasts it. A put-back that meets that value is stored in the
+shard as a deposit, which the leader's node tries again every few seconds. GIVEUP answers `WRONGTYPE`
+then, and says that the element is kept. [The journal](../custody.md) has the options.
+
+The write of the other type has been acknowledged by then, so the element cannot be shown while that
+value stays.
 
 ## The test
 
-`known-issues/slow/D8540-*`.
+`an_element_that_is_given_up_late_outlasts_a_value_of_another_type_and_a_restart`, and
+`crates/commands/tests/custody.rs`.
 
 ## The cost
 
-None yet.
+A key that gets another type keeps its loan, about 30 bytes, and its header stays for ten minutes after
+it is deleted. A deposit costs a read and three writes about every four seconds, for as long as the other
+value stays.

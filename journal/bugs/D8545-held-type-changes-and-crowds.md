@@ -35,8 +35,18 @@ that is made from the token's reply, which is stuck too.
 1. `a_giveup_saves_its_element_from_a_write_that_is_held_at_the_same_node`.
 2. `a_write_that_waits_for_a_dead_borrower_does_not_shut_its_key_until_its_deadline`.
 3. `a_pop_from_before_the_finalizing_lets_its_key_get_another_type`.
-4. `a_folded_waiter_whose_try_may_miss_is_not_overtaken`. The simulator's judge still checks only how
-   many elements are left, and not who gets which.
+4. `a_folded_waiter_whose_try_may_miss_is_not_overtaken`. The judge of random schedules checks only how
+   many elements are left, but a scenario's `crowd` checks who gets which.
+
+| Rule | Scenario | Deliberate break |
+|---|---|---|
+| A change of type waits for the borrowers | `type_change_waits_for_its_borrowers` | `TypeChangeIgnoresBorrowers` |
+| 1 | `type_change_waits_for_a_giveup` | `TypeChangeIgnoresGiveUp` |
+| 1 and 2: it is refused once an answer is late | `stuck_giveup_has_a_type_change_refused`, `late_borrower_has_a_type_change_refused` | `LateBorrowerIsIgnored` |
+| 4 | `folded_waiters_are_served_in_turn` | `FoldedMissIsOvertaken` |
+
+With the last break, 40 of 40 crowds were served out of turn, and without it none. That confirms the
+fourth cause. The third rule is in the services, which the simulator does not run, so it has only its test.
 
 ## The cost
 

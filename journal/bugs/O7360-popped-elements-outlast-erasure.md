@@ -1,4 +1,4 @@
-# O7360: popped elements outlast erasure (open)
+# O7360: popped elements outlast erasure
 
 **Who found it.** An outside test of features that cross each other.
 
@@ -6,8 +6,12 @@
 
 **Cause.** A leader's node keeps a pop's reply as a *receipt* if the waiter's node is silent for 1.5 s. Nothing deletes it before its 30 days end.
 
-**Why it is open.** A shorter life that is renewed while the waiter's node is out of reach would lose the elements of a node that was removed, or that
-is in reach and stuck. A sound fix deletes the receipt once that node says that it has no pop in doubt, or has started again. That needs a new
-command and a new question between nodes, and must outlast the leader's own restart. It has not been tried.
+**Fix.** A receipt has its pop's own life, and names its waiter's node. It is renewed while that node is out of reach. Otherwise the sweep has the
+node asked, and removes the receipt once it says that it has nothing out on that tag. So a node that is in reach and stuck loses nothing, and a
+new leader asks again. [The journal](../custody.md) has the options.
 
-**Test.** `known-issues/slow/O7360-popped-elements-outlast-erasure.py`.
+**Test.** `a_receipt_is_kept_until_its_node_has_nothing_out`. The script that showed it takes three minutes, and passed on real processes.
+
+**Cost.** One question and one more small write for each receipt. A node that has been removed is not asked, so it finds its receipts only for a
+token's life after that, as the page of differences says. Receipts from before the upgrade is finalized keep their 30 days, since release 0.5.0
+looks for them under the old name.

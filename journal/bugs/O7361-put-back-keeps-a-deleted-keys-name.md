@@ -1,4 +1,4 @@
-# O7361: a put-back keeps its key's name for 30 days (open)
+# O7361: a put-back keeps its key's name for 30 days
 
 **Who found it.** An outside test of features that cross each other.
 
@@ -7,8 +7,11 @@
 **Cause.** The put-back's token lasts for 30 days, so that a node that was out of reach cannot put the element back twice. So long a life is not
 packed, and a loose token's cells are named by its tag.
 
-**Why it is open.** Packing it would keep all later tokens for as long, and a shorter life could double an element. The token could have another tag
-of the same slot. But every send of one put-back must then choose the same token, also across an upgrade, so the pop's stored reply would have to
-say which. It has not been tried.
+**Fix.** The token is under a tag of two bytes that has the key's slot, so it stays in the key's shard through any restore. Every send of one
+put-back must choose the same token, also across an upgrade, so the pop's stored reply says which. The note of when a batch's second pop began
+had the same fault, since it lasts as long as that pop may wait, and has the same tag now.
 
-**Test.** `known-issues/slow/O7361-put-back-keeps-a-deleted-keys-name.py`.
+**Test.** `a_put_backs_token_does_not_keep_its_keys_name`. The script that showed it takes three minutes, and passed on real processes.
+
+**Cost.** One more byte in a pop's stored reply, and a search of 8,000 tags on average for each put-back. Pops from before the upgrade is
+finalized keep the old token.

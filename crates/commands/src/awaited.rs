@@ -77,6 +77,8 @@ pub struct Try {
 pub enum Overtaken {
     /// An element that may yet be put back, since the command gives its key another type.
     PutBack,
+    /// The same for one that a GIVEUP is returning.
+    GiveUp,
     /// The same, with no end in sight, so the command must not wait.
     LatePutBack,
     /// A write or a waiter that needs a key's elements to be gone, since the command adds to them.
@@ -410,6 +412,10 @@ pub(crate) fn overtaken(
             return Some(whom);
         }
     }
+    // The first write of another type has waited already, and a put-back must not wait for itself.
+    if program.has_loan || found.loan.is_some_and(|it| it.is_displaced) {
+        return None;
+    }
     let loan =
         slot.header.loan.filter(|it| slot.exists() && after[it.is_of_sorted_set as usize] == 0)?;
     let is_guarded = program.release >= Release::V0_7;
@@ -417,10 +423,12 @@ pub(crate) fn overtaken(
         date.go_by();
     }
     let inquiries = &awaited?.inquiries;
-    match is_guarded.then(|| inquiries.doubt(slot.key, &loan)).flatten() {
-        Some(Doubt::Lasting) => Some(Overtaken::LatePutBack),
-        Some(Doubt::Brief) => Some(Overtaken::PutBack),
-        None => loan.is_fresh(date.now_ms).then_some(Overtaken::PutBack),
+    let doubts = || [inquiries.doubt(slot.key, &loan), inquiries.doubt_by_giveup(slot.key)];
+    match if is_guarded { doubts() } else { [None; 2] } {
+        [Some(Doubt::Lasting), _] | [_, Some(Doubt::Lasting)] => Some(Overtaken::LatePutBack),
+        [Some(Doubt::Brief), _] => Some(Overtaken::PutBack),
+        [None, Some(Doubt::Brief)] => Some(Overtaken::GiveUp),
+        [None, None] => loan.is_fresh(date.now_ms).then_some(Overtaken::PutBack),
     }
 }
 

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::header::{self, option};
+use crate::key::{Space, nameless_tag};
 use crate::keyspace::Value;
 use crate::keyspace::collection::Kind;
 use crate::meter::Meter;
@@ -19,7 +20,7 @@ use crate::op::Form;
 use crate::ops::{self, Pop};
 use crate::program::{Call, Program};
 use crate::table::Verb;
-use crate::{Command, Key, Moment, Once, Op, Reply, Watch, limits, program, sha1_hex};
+use crate::{Command, Key, Moment, Once, Op, Release, Reply, Watch, limits, program, sha1_hex};
 
 /// A pop may take more than one request may push, so a put-back is made in parts of about so much.
 const PART_BYTES: usize = limits::REQUEST_BYTES - limits::VALUE_BYTES * 5 / 4;
@@ -27,6 +28,13 @@ const PART_ELEMENTS: usize = 500;
 
 /// Begins a [drawn token](drawn_token).
 const DRAWN: &[u8] = b"\0pop";
+
+/// In a try's seed, above its node: see [`Terms::is_nameless`].
+pub(crate) const NAMELESS: u64 = 1 << u16::BITS;
+
+/// What a put-back answers if its key holds a value of another type. It leaves its token unused,
+/// and is to be [deposited](crate::custody::deposit).
+pub const OCCUPIED: Reply = Reply::Int(-1);
 
 /// Such a command, whose arguments are right.
 pub struct BlockingPop {
@@ -62,21 +70,29 @@ pub const ENDED: Reply = Reply::Array(Vec::new());
 pub(crate) struct Terms {
     pub loan: u64,
     pub expire_at_ms: Option<u64>,
+    /// The tokens of its put-backs, which last for a month, are not under the key's tag. The reply
+    /// must say so, since every send of a put-back must have one token, also across an upgrade.
+    pub is_nameless: bool,
 }
 
 impl Terms {
     /// No pop's own reply begins with an integer.
     pub fn wrap(self, reply: Reply) -> Reply {
         let expiry = self.expire_at_ms.map_or(Reply::Nil, |at_ms| Reply::Int(at_ms as i64));
-        Reply::Array(vec![Reply::Int(self.loan as i64), expiry, reply])
+        let mut items = vec![Reply::Int(self.loan as i64), expiry, reply];
+        items.extend(self.is_nameless.then_some(Reply::Nil));
+        Reply::Array(items)
     }
 
     fn split(encoded: &Bytes) -> (Option<Terms>, Reply) {
         let mut reply = Reply::decode(encoded);
         let Reply::Array(items) = &mut reply else { return (None, reply) };
-        let [Reply::Int(loan), expiry, inner] = &mut items[..] else { return (None, reply) };
+        let [Reply::Int(loan), expiry, inner, mark @ ..] = &mut items[..] else {
+            return (None, reply);
+        };
         let expire_at_ms = if let Reply::Int(at_ms) = *expiry { Some(at_ms as u64) } else { None };
-        (Some(Terms { loan: *loan as u64, expire_at_ms }), std::mem::replace(inner, Reply::Nil))
+        let terms = Terms { loan: *loan as u64, expire_at_ms, is_nameless: !mark.is_empty() };
+        (Some(terms), std::mem::replace(inner, Reply::Nil))
     }
 }
 
@@ -107,8 +123,8 @@ pub(crate) fn rank_of_source(program: &Program, key: &Key) -> Option<usize> {
 
 /// The token of a pop whose caller at `node` gave none. Nobody else can ask what that pop has
 /// taken, so its shard keeps the token for as long as the node is out of reach.
-pub fn drawn_token(node: u16, random: [u8; 16]) -> Bytes {
-    [DRAWN, &node.to_be_bytes(), &random].concat().into()
+pub fn drawn_token(node: u16, name: &[u8]) -> Bytes {
+    [DRAWN, &node.to_be_bytes(), name].concat().into()
 }
 
 /// The node that has drawn this token, if it is such a one.
@@ -135,10 +151,12 @@ pub fn note(attempt: &Command, purpose: &str, value: &Reply, life_ms: u64) -> Co
     command.refused_with(value).expect("it has a token")
 }
 
-/// The note that keeps a reply for longer than the pop's token, for a waiter that is out of reach.
-/// `wait` tells it from other waits under that token.
-pub fn receipt(attempt: &Command, wait: (u64, u64), reply: &Reply) -> Command {
-    note(attempt, &format!("receipt:{}:{}", wait.0, wait.1), reply, limits::PUT_BACK_MS)
+/// The same command, with its token under a tag that does not name the user's key. So a token with
+/// a long life keeps no deleted name on the disks.
+pub fn nameless(mut command: Command) -> Command {
+    let token = command.keys.last_mut().expect("it has a token");
+    *token = Key::hidden(Space::Token, &nameless_tag(token.tag()), token.name());
+    command
 }
 
 /// Answers 1 if the token of the try has a reply, and else 0.
@@ -189,11 +207,12 @@ impl BlockingPop {
         Command::single(&call(Verb::Exists, keys), None, Moment::default()).expect("the pop fits")
     }
 
-    /// Has the try leave a loan to `node`, unless it is a move.
-    pub fn lend(&self, attempt: &mut Command, node: u16) {
+    /// Has the try leave a loan to `node`, unless it is a move. All nodes must know `release`.
+    pub fn lend(&self, attempt: &mut Command, node: u16, release: Release) {
         if self.undo.is_some() {
             // A pop draws no random numbers, and the form of a program has no other room.
-            program::set_seed(&mut attempt.program, node.into());
+            let mark = if release >= Release::V0_7 { NAMELESS } else { 0 };
+            program::set_seed(&mut attempt.program, u64::from(node) | mark);
             header::set_option(&mut attempt.program, option::HAS_LOAN);
         }
     }
@@ -230,7 +249,7 @@ impl BlockingPop {
 }
 
 fn put_back(push: Op, key: &Bytes, terms: Option<&Terms>, once: &Once) -> Command {
-    let Some(Terms { loan, expire_at_ms }) = terms else {
+    let Some(Terms { loan, expire_at_ms, is_nameless }) = terms else {
         return Command::single(&push, Some(once), Moment::default()).expect("a part fits");
     };
     let expire =
@@ -240,7 +259,7 @@ fn put_back(push: Op, key: &Bytes, terms: Option<&Terms>, once: &Once) -> Comman
     let mut undo =
         Command::block(&ops, &[watch], Some(once), Moment::default()).expect("a part fits");
     header::set_option(&mut undo.program, option::HAS_LOAN);
-    undo
+    if *is_nameless { nameless(undo) } else { undo }
 }
 
 /// How many elements the value has as a list, and as a sorted set.

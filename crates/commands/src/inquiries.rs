@@ -6,6 +6,8 @@
 //!
 //! Such a write holds up its node's later requests on the key, which may include the put-back. So
 //! it is refused once an answer is late.
+//!
+//! The sweep asks in the same way before it removes a record in [custody](crate::custody).
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -13,9 +15,11 @@ use std::sync::{Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 
 use crate::Key;
+use crate::custody::Custody;
 use crate::keyspace::loan::{self, Loan};
 
-/// A question about one state of a loan. A later pop changes that state, and so needs another.
+/// A question about a record, or about one state of a loan. A later pop changes that state, and so
+/// needs another.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Inquiry {
     pub key: Key,
@@ -49,22 +53,46 @@ struct State {
     /// How many notices of GIVEUPs are in force.
     returns: HashMap<(Key, Doubt), usize>,
     unasked: Vec<Inquiry>,
+    /// Only an executor for dry runs stays without one.
     waker: Option<Waker>,
+}
+
+impl State {
+    /// It has the question asked, unless it has been.
+    fn doubt(&mut self, inquiry: Inquiry) -> Option<Doubt> {
+        *self.open.entry(inquiry).or_insert_with_key(|inquiry| {
+            self.unasked.push(inquiry.clone());
+            self.waker.iter().for_each(Waker::wake_by_ref);
+            Some(Doubt::Brief)
+        })
+    }
 }
 
 impl Inquiries {
     /// `None` if nothing is out. It has the borrowers asked, unless they have been.
     pub(crate) fn doubt(&self, key: &Key, loan: &Loan) -> Option<Doubt> {
         let Loan { id, latest_ms, borrowers, .. } = *loan;
-        let State { open, returns, unasked, waker } = &mut *self.lock();
-        let inquiry = Inquiry { key: key.clone(), id, latest_ms, borrowers };
-        let asked = *open.entry(inquiry).or_insert_with_key(|inquiry| {
-            unasked.push(inquiry.clone());
-            waker.take().into_iter().for_each(Waker::wake);
-            Some(Doubt::Brief)
-        });
+        self.lock().doubt(Inquiry { key: key.clone(), id, latest_ms, borrowers })
+    }
+
+    /// `None` unless a GIVEUP on the key is under way.
+    pub(crate) fn doubt_by_giveup(&self, key: &Key) -> Option<Doubt> {
+        let returns = &self.lock().returns;
         let is_noticed = |doubt: &Doubt| returns.contains_key(&(key.clone(), *doubt));
-        asked.max([Doubt::Lasting, Doubt::Brief].into_iter().find(is_noticed))
+        [Doubt::Lasting, Doubt::Brief].into_iter().find(is_noticed)
+    }
+
+    /// `None` unless the key is a record in custody that may still be needed.
+    pub(crate) fn doubt_about_record(&self, key: &Key) -> Option<Doubt> {
+        let borrowers = match Custody::of(key)? {
+            Custody::Receipt(node) => loan::bit_of(node.into()),
+            Custody::Deposit => 0,
+        };
+        let state = &mut *self.lock();
+        match state.waker {
+            Some(_) => state.doubt(Inquiry { key: key.clone(), id: 0, latest_ms: 0, borrowers }),
+            None => Some(Doubt::Brief),
+        }
     }
 
     /// Takes one that is new, once there is any. It must later be [closed](Inquiries::close).

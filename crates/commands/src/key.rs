@@ -287,6 +287,13 @@ pub(crate) fn tag_in_shard(shard: u16, shards: u16) -> [u8; 4] {
     tag.expect("some tag lands there")
 }
 
+/// A tag that is in every cluster's same shard as `tag`, and tells nothing else of it.
+pub(crate) fn nameless_tag(tag: &[u8]) -> [u8; 2] {
+    let slot = slot_of_tag(tag);
+    let found = (0..=u16::MAX).map(u16::to_be_bytes).find(|it| slot_of_tag(it) == slot);
+    found.expect("a CRC of 16 bits takes every value on two bytes")
+}
+
 /// The slots whose tags live in `shard`.
 pub fn slots_of_shard(shard: u16, shards: u16) -> RangeInclusive<u16> {
     assert!(shard < shards && shards <= SLOTS);

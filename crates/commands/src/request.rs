@@ -16,7 +16,7 @@ use crate::ops::{Answer, Scope, large, lending, undeclared, waiting};
 use crate::program::{Args, Call, Program, malformed};
 use crate::table::{Spec, Verb};
 use crate::unsupported::{unknown_in_script, unknown_to_its_release};
-use crate::{Reply, limits, panics, published, stream_reads, token, turn};
+use crate::{Reply, blocking, limits, panics, published, stream_reads, token, turn};
 
 /// Its name is looked for among a hundred others, and a script may catch the error and call it
 /// again.
@@ -63,12 +63,14 @@ pub fn run<'a>(
     scope.meter.set_knows_jobs(program.knows_jobs);
     scope.meter.release.set(program.release);
     // Caught here, a panic fails this request alone, and not the rest of a transaction's batch.
-    let reply =
+    let reply = scope.beside_loans(program, |scope| {
         panics::contain(|| run_calls(program, scope, lua)).flatten().unwrap_or_else(|error| {
             undo(scope.slots);
             scope.published.clear();
             if scope.deferral.was_too_large { large::with_sizes(error) } else { error }
-        });
+        })
+    });
+    let awaits_room = program.has_loan && program.is_block && reply == blocking::OCCUPIED;
     let awaits_entries = program.awaits_entries && stream_reads::still_waits(&reply);
     let reply = match program.release >= Release::V0_7 {
         true => reply.encode_as_outcome(),
@@ -81,6 +83,7 @@ pub fn run<'a>(
         && turn::still_waits(&reply);
     if !waits
         && !awaits_entries
+        && !awaits_room
         && let Some(((fingerprint, timer), slot)) = token.zip(scope.slots.last_mut())
     {
         token::keep_reply(slot, &fingerprint, &reply, timer);

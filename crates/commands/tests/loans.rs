@@ -172,7 +172,7 @@ fn a_loan_and_a_drawn_token_last_while_their_node_cannot_come_for_them() {
         (&[absent(&[2])], false),
     ] {
         let after = list_after(|shard| {
-            let token = blocking::drawn_token(1, [0; 16]);
+            let token = blocking::drawn_token(1, &[0; 16]);
             let once = Once::with_life(token.clone(), 1000);
             shard.submit(&Command::settle(b"k", &once, &[], Reply::OK, shard.moment()).unwrap());
             for &spared in lives {
@@ -439,6 +439,17 @@ fn a_loan_of_an_earlier_release_outlasts_its_queues_renaming_away_and_back() {
     send(&mut shard, "RENAME away k");
     undo.iter().for_each(|part| _ = shard.submit(&part.clone().dated(shard.now_ms)));
     assert_eq!(shard.run("LRANGE k 0 -1"), list("a b"));
+}
+
+/// Why an element does not follow its queue: the shard cannot tell that the new name was read.
+#[test]
+fn an_element_that_misses_the_drain_of_its_renamed_queue_is_not_lost() {
+    let mut shard = put_back_after(&["RPUSH k a b"], "BLPOP k 0", |shard| {
+        send(shard, "RENAME k batch");
+        assert_eq!(shard.run("LRANGE batch 0 -1"), list("b"));
+    });
+    send(&mut shard, "DEL batch");
+    assert_eq!(shard.run("LRANGE k 0 -1"), list("a"));
 }
 
 #[test]

@@ -12,7 +12,7 @@ use onetrip_commands::restore::{Gate, GateState, Inspection};
 use onetrip_commands::token::{self, TokenId};
 use onetrip_commands::transaction::{Step, StepReply};
 use onetrip_commands::{
-    COMMANDS, Command, Key, Once, Reply, Scan, ScanPage, Watch, slot_of_tag, turn,
+    COMMANDS, Command, Key, Once, Release, Reply, Scan, ScanPage, Watch, custody, slot_of_tag, turn,
 };
 use onetrip_pins::{BACKUP, DATA, Pins, WIRE};
 
@@ -75,6 +75,17 @@ const STORIES: &[(&str, Story)] = &[
         run(shard, &["RPUSH k a", "PEXPIRE k 5000"]);
         let undo = shard.borrow("BLPOP k 0", "token");
         shard.submit(&undo[0]);
+    }),
+    ("deposits", |shard| {
+        shard.lends_as_0_7 = true;
+        run(shard, &["RPUSH k a"]);
+        let undo = shard.borrow("BLPOP k 0", "token");
+        let other = Command::parse(&["INCR", "k"], shard.moment()).unwrap().under(Release::V0_7);
+        let receipt =
+            custody::receipt(&undo[0].clone().under(Release::V0_7), 1, (2, 3), &Reply::OK);
+        for command in [&other, &undo[0], &custody::deposit(&undo), &receipt] {
+            shard.submit(command);
+        }
     }),
     ("lines", |shard| {
         let (pop, once) = (op(&["BLPOP", "k", "0"]), Once::with_life("token".into(), 1000));

@@ -28,6 +28,19 @@ fn an_automatic_id_has_the_time_of_its_request_unless_that_is_behind() {
     }
 }
 
+/// Known issue O8548.
+#[test]
+#[should_panic(expected = "over the limit")]
+fn idle_entries_are_looked_for_among_any_number_of_pending_ones() {
+    let mut shard = Shard::default();
+    add(&mut shard, 20_000);
+    shard.run("XGROUP CREATE k g 0");
+    (0..20).for_each(|_| {
+        assert!(!shard.run("XREADGROUP GROUP g c COUNT 1000 STREAMS k >").is_error())
+    });
+    assert_eq!(shard.run("XPENDING k g IDLE 1000 - + 10"), Reply::Array(Vec::new()));
+}
+
 #[test]
 fn the_ends_of_a_long_stream_take_few_cells() {
     let mut shard = Shard { now_ms: 1, ..Shard::default() };

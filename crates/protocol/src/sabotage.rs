@@ -269,6 +269,14 @@ breaks! {
     NewLeaderOvertakes,
     /// A write that has been held back for waiters for 3 s runs all the same.
     HeldWriteGoesAhead,
+    /// A key gets another type although its borrowers may have an element out.
+    TypeChangeIgnoresBorrowers,
+    /// It does so beside a GIVEUP, once the borrowers have answered.
+    TypeChangeIgnoresGiveUp,
+    /// It does so, where it should be refused, if a borrower or a GIVEUP takes too long.
+    LateBorrowerIsIgnored,
+    /// Younger waiters run while the try of a folded one may miss.
+    FoldedMissIsOvertaken,
     /// A request expires a key before the barrier, where the date of that cannot be logged.
     EarlyExpiryIsUndated,
     /// A scan hides an overdue key, and logs no date for that.

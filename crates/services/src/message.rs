@@ -81,7 +81,7 @@ pub enum Message {
     /// Withdraws an `Attend` whose wait has ended, so that no place is kept for it.
     Ended(u64),
     /// Asks for a `Clear` once the receiver has handed over or put back all that its pops have so
-    /// far taken from this key. It may get an `Elsewhere`.
+    /// far taken from this key, or for a receipt from its tag. It may get an `Elsewhere`.
     Settle(u64, Key),
     /// The sender runs a GIVEUP that may put an element back into this key, and says so again while
     /// that lasts. The flag says that it has lasted for long.

@@ -9,13 +9,15 @@ use bytes::Bytes;
 use super::line::Line;
 use super::{Header, Slot, garbage, layout, timer};
 use crate::awaited::Awaited;
+use crate::inquiries::Doubt;
 use crate::meter::Meter;
 use crate::{
     Cells, Deadlines, Effects, Key, Spared, Sweep, blocking, late, limits, panics, transaction,
 };
 
-/// A lock holds off expiry, so a locked key is looked at again after this.
-const LOCKED_RETRY_MS: u64 = 1_000;
+/// A lock holds off expiry, so a locked key is looked at again after this. So is a record whose
+/// inquiry is under way.
+const RETRY_MS: u64 = 1_000;
 /// A step ends once it has read or written about this much.
 const STEP_BYTES: usize = 1 << 20;
 
@@ -42,11 +44,13 @@ fn remove(mut slot: Slot, meter: &Meter, effects: &mut Effects) {
         slot.key.user_name().and_then(|name| name.strip_prefix(b"expiry:")).unwrap_or_default(),
     );
     transaction::horizon::note_expiry(slot.key, slot.cells, effects);
+    let loan = slot.header.take_displaced();
     slot.delete_all_fields(meter).expect("a step stops long before the limits");
     let Header { generation, staged, .. } = slot.header;
     // Waiters outlast a value, but not an absent key's timer.
     let line = if slot.exists() { slot.header.line.clone() } else { Line::default() };
-    slot.header = Header { generation, staged, line, ..Header::default() };
+    slot.header = Header { generation, staged, loan, line, ..Header::default() };
+    slot.header.settle_loan();
     slot.header.settle_line(&Line::default());
     slot.flush_expired(effects);
 }
@@ -136,16 +140,15 @@ pub fn sweep(
                 Deadlines::Expiries | Deadlines::Strays => header.expire_at_ms,
                 Deadlines::Timers => timer::is_current(header, &value).then_some(0),
             };
+            let cell_at = |at_ms| layout::index_cell(index, at_ms, key.as_bytes());
             match ends_ms {
                 // The next step looks at it again, and this one goes on.
                 Some(_) if deadlines == Deadlines::Expiries && awaited.keeps(&slot, now_ms) => {
                     sweep.effects.push((layout::expiry_cell(now_ms, key.as_bytes()), Some(value)));
                 }
                 Some(at_ms) if at_ms >= now_ms || header.holder.is_some() => {
-                    let later_ms = if at_ms < now_ms { now_ms + LOCKED_RETRY_MS } else { at_ms };
-                    sweep
-                        .effects
-                        .push((layout::index_cell(index, later_ms, key.as_bytes()), Some(value)));
+                    let later_ms = if at_ms < now_ms { now_ms + RETRY_MS } else { at_ms };
+                    sweep.effects.push((cell_at(later_ms), Some(value)));
                 }
                 Some(_)
                     if deadlines == Deadlines::Timers
@@ -153,9 +156,13 @@ pub fn sweep(
                         && let Some(value) = timer.renewal(&value, spared.keeps(&slot)) =>
                 {
                     let later_ms = now_ms.saturating_add(timer.life_ms);
-                    sweep
-                        .effects
-                        .push((layout::index_cell(index, later_ms, key.as_bytes()), Some(value)));
+                    sweep.effects.push((cell_at(later_ms), Some(value)));
+                }
+                Some(_) if let Some(doubt) = awaited.inquiries.doubt_about_record(&key) => {
+                    let rest_ms = header.timer.filter(|_| doubt == Doubt::Lasting);
+                    let rest_ms = rest_ms.map_or(RETRY_MS, |timer| timer.life_ms);
+                    let later_ms = now_ms.saturating_add(rest_ms);
+                    sweep.effects.push((cell_at(later_ms), Some(value)));
                 }
                 Some(_) if !sweep.expired.contains(&key) => {
                     if let Some(timer) =

@@ -231,6 +231,7 @@ impl Header {
             is_of_sorted_set,
             notes_renames,
             is_renamed,
+            is_displaced,
             borrowers,
             lost_deadline_ms,
             lapsed_ms,
@@ -242,7 +243,8 @@ impl Header {
             prefix.push(
                 u8::from(is_of_sorted_set)
                     | u8::from(is_renamed) << 1
-                    | u8::from(notes_renames) << 2,
+                    | u8::from(notes_renames) << 2
+                    | u8::from(is_displaced) << 3,
             );
             prefix.put_number(borrowers);
             prefix.put_number(lost_deadline_ms.unwrap_or(0));
@@ -285,6 +287,7 @@ impl Header {
                     is_of_sorted_set: bits & 1 != 0,
                     is_renamed: bits & 2 != 0,
                     notes_renames: bits & 4 != 0,
+                    is_displaced: bits & 8 != 0,
                     borrowers,
                     lost_deadline_ms,
                     lapsed_ms,

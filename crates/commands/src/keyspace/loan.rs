@@ -10,12 +10,14 @@
 //! Dropping the elements counts their return as having come just before the removal. That cannot be
 //! if the same request has first looked at the key and missed them. So then the loan stays, and
 //! they return afterwards. If the request gives the key another type, it must
-//! [wait for them](crate::inquiries).
+//! [wait for those](crate::inquiries) that are known to be on their way. A caller may give a pop up
+//! later still, so the loan is then *displaced*: it lies beside the new value, and outlasts it.
 
 use super::collection::{Kind, Summary};
 use super::timer::Timer;
 use super::{Header, Slot, Value};
 use crate::meter::Meter;
+use crate::program::Program;
 use crate::{Release, Reply, limits};
 
 /// A client that cancels a pop says so within a few round trips, even if its reply was written.
@@ -33,6 +35,8 @@ pub struct Loan {
     pub notes_renames: bool,
     /// The key is absent since a RENAME has taken its value away.
     pub is_renamed: bool,
+    /// The key has had a value of another type since the latest pop.
+    pub is_displaced: bool,
     /// A [bit](bit_of) for each node whose callers have taken elements under it.
     pub borrowers: u64,
     /// The deadline that the key has lost together with its last element. The elements that are out
@@ -47,6 +51,16 @@ impl Loan {
     /// Whether an element was lent so lately that its caller may yet give it up.
     pub fn is_fresh(&self, now_ms: u64) -> bool {
         now_ms < self.latest_ms + FRESH_MS
+    }
+
+    /// Whether its elements could join this value.
+    fn fits(&self, value: &Value) -> bool {
+        match value {
+            Value::Absent => true,
+            Value::List(_) => !self.is_of_sorted_set,
+            Value::Collection(Summary { kind: Kind::Sorted, .. }) => self.is_of_sorted_set,
+            _ => false,
+        }
     }
 }
 
@@ -64,6 +78,14 @@ impl Slot<'_> {
     /// Called when a command removes whatever the key may hold.
     pub fn end_loan(&mut self) {
         self.changed |= self.header.loan.take_if(|_| self.knowledge != Knowledge::Seen).is_some();
+    }
+
+    /// Deletes a key that is past its time.
+    pub fn expire(&mut self, meter: &Meter) -> Result<(), Reply> {
+        let displaced = self.header.take_displaced();
+        self.delete(meter)?;
+        self.header.loan = displaced.or(self.header.loan);
+        Ok(())
     }
 
     /// Called when a command would have done otherwise, had the key been a list.
@@ -105,8 +127,8 @@ impl Header {
         let earlier = self.loan.unwrap_or(Loan { id: pop, ..Loan::default() });
         let borrowers = earlier.borrowers | bit_of(node);
         let notes_renames = release >= Release::V0_7;
-        self.loan =
-            Some(Loan { latest_ms: now_ms, is_of_sorted_set, notes_renames, borrowers, ..earlier });
+        let loan = Loan { latest_ms: now_ms, is_of_sorted_set, is_displaced: false, ..earlier };
+        self.loan = Some(Loan { notes_renames, borrowers, ..loan });
         earlier.id
     }
 
@@ -119,10 +141,24 @@ impl Header {
 
     /// Called when a command sets or copies the key's deadline, which replaces a lost one.
     pub fn note_new_deadline(&mut self, now_ms: u64) {
-        if let Some(loan) = &mut self.loan {
+        if let Some(loan) = self.loan.as_mut().filter(|loan| loan.fits(&self.value)) {
             let passed_ms = loan.lost_deadline_ms.take().filter(|&at_ms| at_ms <= now_ms);
             loan.lapsed_ms = passed_ms.unwrap_or(loan.lapsed_ms);
         }
+    }
+
+    /// Called after each request. One of an earlier release ends the loan instead. A put-back has
+    /// no release, and goes by the latest pop's.
+    pub(crate) fn note_displacement(&mut self, program: &Program) {
+        if let Some(loan) = self.loan.as_mut().filter(|loan| !loan.fits(&self.value)) {
+            loan.is_displaced |=
+                program.release >= Release::V0_7 || program.has_loan && loan.notes_renames;
+        }
+    }
+
+    /// Takes the loan out if it lies beside a value of another type.
+    pub(crate) fn take_displaced(&mut self) -> Option<Loan> {
+        self.loan.take_if(|loan| loan.is_displaced && !loan.fits(&self.value))
     }
 
     pub(super) fn has_lent_to(&self, node: u16) -> bool {
@@ -133,14 +169,12 @@ impl Header {
     pub(super) fn settle_loan(&mut self) {
         let Some(loan) = &mut self.loan else { return };
         loan.is_renamed &= self.value == Value::Absent;
-        let Loan { latest_ms, is_of_sorted_set, .. } = *loan;
-        match self.value {
-            Value::List(_) if !is_of_sorted_set => {}
-            Value::Collection(Summary { kind: Kind::Sorted, .. }) if is_of_sorted_set => {}
-            Value::Absent => {
-                self.timer.get_or_insert(Timer { life_ms: limits::LOAN_MS, id: latest_ms });
-            }
-            _ => self.loan = None,
+        if self.value == Value::Absent && self.timer.is_none() {
+            // A deposit needs a whole life in which to find the key free, so this is a new timer.
+            loan.latest_ms += u64::from(loan.is_displaced);
+            self.timer = Some(Timer { life_ms: limits::LOAN_MS, id: loan.latest_ms });
+        } else if !loan.is_displaced && !loan.fits(&self.value) {
+            self.loan = None;
         }
     }
 }

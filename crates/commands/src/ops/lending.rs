@@ -4,7 +4,7 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Answer, Pop, Scope, waiting};
-use crate::blocking::Terms;
+use crate::blocking::{NAMELESS, OCCUPIED, Terms};
 use crate::keyspace::Slot;
 use crate::keyspace::loan::Knowledge;
 use crate::program::{Call, Program, malformed};
@@ -50,13 +50,14 @@ fn try_pop(program: &Program, mut pop: Pop, scope: &mut Scope) -> Answer {
     scope.meter.check("the reply's size in bytes", reply.size(), limits::REPLY_BYTES)?;
     let Some((key, expire_at_ms)) = lender else { return Ok(reply) };
     let token = xxh3_64(scope.slots.last().expect("it has a token").key.as_bytes());
-    let Moment { now_ms, seed: node } = program.moment;
+    let Moment { now_ms, seed } = program.moment;
+    let (node, is_nameless) = (seed & !NAMELESS, seed & NAMELESS != 0);
     let slot = scope.slot(key)?;
     let loan = slot.header.lend(token, pop.is_of_sorted_sets(), node, (now_ms, program.release));
     if !slot.exists() {
         slot.header.note_lost_deadline(expire_at_ms);
     }
-    Ok(Terms { loan, expire_at_ms }.wrap(reply))
+    Ok(Terms { loan, expire_at_ms, is_nameless }.wrap(reply))
 }
 
 /// The first call is the push. A second has the deadline that the key had at the pop.
@@ -79,6 +80,10 @@ fn put_back(calls: &[Call], key: &[u8], loan: &[u8], scope: &mut Scope) -> Answe
     if lost_ms.is_some_and(|ms| ms <= now_ms) || old_ms.is_some_and(|ms| ms <= loan.lapsed_ms) {
         return Ok(Reply::NilArray);
     }
+    let wanted = if push.verb == Verb::ZAdd { "zset" } else { "list" };
+    if !is_anew && slot.header.value.type_name() != wanted {
+        return Ok(OCCUPIED);
+    }
     scope.run(push, args)?;
     // The deadline would cut the time of other elements short.
     if let Some(at_ms) = lost_ms.filter(|_| is_anew) {
@@ -88,6 +93,23 @@ fn put_back(calls: &[Call], key: &[u8], loan: &[u8], scope: &mut Scope) -> Answe
 }
 
 impl Scope<'_, '_> {
+    /// Runs a request, whose commands do not meet the loans that lie beside values of another type.
+    /// What they do to such a value has no bearing on the elements.
+    pub fn beside_loans<T>(&mut self, program: &Program, run: impl FnOnce(&mut Self) -> T) -> T {
+        if !self.has_loans {
+            return run(self);
+        }
+        let mut aside = Vec::new();
+        if !program.has_loan && !self.is_restore {
+            let take = |(index, slot): (_, &mut Slot)| Some((index, slot.header.take_displaced()?));
+            aside.extend(self.slots.iter_mut().enumerate().filter_map(take));
+        }
+        let result = run(self);
+        aside.into_iter().for_each(|(index, loan)| self.slots[index].header.loan = Some(loan));
+        self.slots.iter_mut().for_each(|slot| slot.header.note_displacement(program));
+        result
+    }
+
     /// Called before commands that are one step to their sender, who has seen the watched keys.
     pub fn know_only(&mut self, watches: &[(&[u8], &[u8])]) {
         if self.has_loans {

@@ -73,6 +73,8 @@ pub struct Scope<'s, 'a> {
     /// What the request has published so far.
     pub published: Vec<Published>,
     published_bytes: usize,
+    /// The request is a block of `restore --match`, whose deletions end every loan.
+    pub is_restore: bool,
     /// Whether any key had a loan at the start.
     has_loans: bool,
     /// Whether all the slots have one tag, once a script has built a key.
@@ -110,6 +112,7 @@ impl<'s, 'a> Scope<'s, 'a> {
         let (has_caught_up, spans) = (false, BTreeMap::new());
         Scope {
             is_outdated: false,
+            is_restore: false,
             has_loans: slots.iter().any(|slot| slot.header.loan.is_some()),
             slots,
             meter,

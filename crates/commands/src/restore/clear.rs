@@ -15,6 +15,7 @@ use bytes::Bytes;
 
 use super::{PROGRESS_CELL, key_of};
 use crate::changes::Note;
+use crate::custody::Custody;
 use crate::flush::Flush;
 use crate::key::Space;
 use crate::keyspace::layout;
@@ -67,6 +68,6 @@ pub fn step(restore: u64, cells: &dyn Cells) -> Progress {
 }
 
 fn stays(cell: &[u8]) -> bool {
-    let space = key_of(cell).and_then(|key| key.space());
+    let space = key_of(cell).filter(|key| Custody::of(key).is_none()).and_then(|key| key.space());
     matches!(space, Some(Space::System | Space::Script | Space::Decision))
 }

@@ -256,7 +256,7 @@ impl<'a> Run<'a> {
         if let Some(at_ms) = slot.expire_at_ms().filter(|_| self.is_ours_to_expire(slot)) {
             self.date.go_by();
             self.date.note_ended(at_ms + 1, self.now_ms);
-            require(slot.delete(&meter).is_ok())?;
+            require(slot.expire(&meter).is_ok())?;
         }
         Ok(meter.steps())
     }

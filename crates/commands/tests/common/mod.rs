@@ -11,8 +11,8 @@ use bytes::Bytes;
 use onetrip_commands::blocking::{self, BlockingPop};
 use onetrip_commands::job::Job;
 use onetrip_commands::{
-    Cell, Cells, Command, Deadlines, Effects, Executor, Moment, Once, Op, Outcome, Reply, Version,
-    changes, start_timers,
+    Cell, Cells, Command, Deadlines, Effects, Executor, Moment, Once, Op, Outcome, Release, Reply,
+    Version, changes, start_timers,
 };
 
 #[derive(Default)]
@@ -156,7 +156,9 @@ impl Shard {
                     return Reply::decode(&reply);
                 }
                 Outcome::Overdue(key) => {
-                    self.apply(self.executor.expire(&key, &self.cells).unwrap())
+                    let mut effects = self.executor.expire(&key, &self.cells).unwrap();
+                    start_timers(&mut effects, self.now_ms);
+                    self.apply(effects)
                 }
                 Outcome::Locked(key) => panic!("{key:?} is locked"),
                 Outcome::Unnamed(key) => {
@@ -190,9 +192,10 @@ impl Shard {
     pub fn borrow(&mut self, line: &str, token: &'static str) -> Vec<Command> {
         let pop = BlockingPop::new(ops(&[line]).remove(0)).unwrap();
         let mut attempt = pop.attempt(&Once::with_life(token.into(), 1000), self.moment()).unwrap();
-        pop.lend(&mut attempt, 1);
+        let release = if self.lends_as_0_7 { Release::V0_7 } else { Release::V0_5 };
+        pop.lend(&mut attempt, 1, release);
         if self.lends_as_0_7 {
-            attempt = attempt.under(onetrip_commands::Release::V0_7);
+            attempt = attempt.under(release);
         }
         let reply = self.submit(&blocking::in_turn(&attempt));
         pop.undo(&attempt, &reply.encode(), 1000)
@@ -211,7 +214,10 @@ impl Shard {
     fn sweep_index(&mut self, deadlines: Deadlines) -> usize {
         let (mut from, mut expired) = (Vec::new(), 0);
         loop {
-            let step = self.executor.sweep(deadlines, self.now_ms, &from, 3, &self.cells);
+            let mut step = self.executor.sweep(deadlines, self.now_ms, &from, 3, &self.cells);
+            if deadlines == Deadlines::Expiries {
+                start_timers(&mut step.effects, self.now_ms);
+            }
             expired += step.expired.len();
             from = step.resume_from;
             self.apply(step.effects);

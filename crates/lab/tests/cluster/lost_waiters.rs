@@ -326,6 +326,33 @@ fn a_key_gets_no_other_type_while_its_element_is_on_its_way_back() {
 }
 
 #[test]
+fn an_element_that_is_given_up_late_outlasts_a_value_of_another_type_and_a_restart() {
+    let cluster = TestCluster::on("single-node");
+    let node = &cluster.names()[0];
+    cluster.insist(node, &["ONCE", "push", "RPUSH", "q", "a"]);
+    eventually("the element is taken", || {
+        say(&mut cluster.client(node), &["BATCH t 1", "BLPOP q 0"])[1]
+            .contains("\"a\"")
+            .then_some(())
+    });
+    cluster.insist(node, &["SADD", "q", "closed"]);
+    for _ in 0..2 {
+        let reply = eventually("the GIVEUP is answered", || {
+            let reply = cluster.client(node).call(&["GIVEUP", "t", "BLPOP", "q", "0"]);
+            reply.ok().filter(|it| !is_unsettled(it))
+        });
+        assert!(reply.is_error("WRONGTYPE"), "{reply}");
+    }
+    cluster.apply(Fault::Kill { nodes: vec![node.clone()] });
+    cluster.apply(Fault::Start { nodes: vec![node.clone()], env: Vec::new() });
+    cluster.insist(node, &["ONCE", "reopen", "DEL", "q"]);
+    let jobs = || cluster.insist(node, &["LRANGE", "q", "0", "-1"]).to_string();
+    eventually("the element is back", || (jobs() != "[]").then_some(()));
+    cluster.insist(node, &["GIVEUP", "t", "BLPOP", "q", "0"]);
+    assert_eq!(jobs(), r#"["a"]"#);
+}
+
+#[test]
 fn an_element_that_a_drain_has_missed_goes_back() {
     let cluster = TestCluster::on("single-node");
     let node = &cluster.names()[0];

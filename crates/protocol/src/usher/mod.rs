@@ -451,7 +451,7 @@ impl Usher {
                         State::Offered(now_us)
                     }
                     State::Accepted(offered_us, attempt) if !is_held_up => {
-                        *may_miss = is_behind_overflow;
+                        *may_miss = is_behind_overflow && !broken(Break::FoldedMissIsOvertaken);
                         self.called.remove(&seat);
                         actions.push(Action::Run(seat, attempt, offered_us));
                         State::Running

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use onetrip_commands::Key;
+use onetrip_commands::custody::Custody;
 use onetrip_commands::inquiries::{Doubt, Inquiry};
 use onetrip_driver::Uptime;
 use onetrip_protocol::ids::NodeId;
@@ -16,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::insisting::redeem;
 use super::waiters::{RETRY_AFTER, Waiters};
 use crate::line::Line;
 use crate::message::{Answer, Message};
@@ -50,7 +52,9 @@ impl Debts {
     /// Answers a [`Message::Settle`].
     pub(crate) async fn answer(self: Arc<Self>, line: Arc<Line>, number: u64, key: Key) {
         let asked = Uptime::now();
-        let is_owed = |(keys, after): &Owed| *after <= asked && keys.contains(&key);
+        // A receipt knows only its pop's tag.
+        let is_meant = |it: &Key| *it == key || key.is_token() && it.tag() == key.tag();
+        let is_owed = |(keys, after): &Owed| *after <= asked && keys.iter().any(is_meant);
         while self.0.lock().values().any(is_owed) {
             if asked.elapsed() >= INQUIRY_LASTS {
                 return line.send(&Message::Answer(number, Answer::Elsewhere(None)));
@@ -122,21 +126,32 @@ pub async fn keep_inquiring(node: Arc<Node>) {
 }
 
 async fn inquire(node: Arc<Node>, inquiry: Inquiry) {
+    let inquiries = &node.host.awaited().inquiries;
+    let is_repaid = match Custody::of(&inquiry.key) {
+        Some(Custody::Deposit) => redeem(&node, &inquiry.key).await,
+        _ => ask_borrowers(&node, &inquiry).await,
+    };
+    if is_repaid {
+        inquiries.note_repaid(&inquiry)
+    } else {
+        inquiries.note_late(&inquiry)
+    }
+    sleep(INQUIRY_LASTS).await;
+    inquiries.close(&inquiry);
+}
+
+/// Returns whether all have said in good time that they have nothing out.
+async fn ask_borrowers(node: &Arc<Node>, inquiry: &Inquiry) -> bool {
     let (map, mut answers) = (node.client.map(), JoinSet::new());
     for peer in map.present().filter(|peer| inquiry.concerns(peer.id)) {
         answers.spawn(wait_until_settled(node.clone(), peer.id, inquiry.key.clone()));
     }
-    let inquiries = &node.host.awaited().inquiries;
     let mut answers = pin!(answers.join_all());
-    if timeout(INQUIRY_LASTS, &mut answers).await.is_err() {
-        inquiries.note_late(&inquiry);
-        if timeout(3 * INQUIRY_LASTS, answers).await.is_err() {
-            return inquiries.close(&inquiry);
-        }
+    if timeout(INQUIRY_LASTS, &mut answers).await.is_ok() {
+        return true;
     }
-    inquiries.note_repaid(&inquiry);
-    sleep(INQUIRY_LASTS).await;
-    inquiries.close(&inquiry);
+    node.host.awaited().inquiries.note_late(inquiry);
+    timeout(2 * INQUIRY_LASTS, answers).await.is_ok()
 }
 
 async fn wait_until_settled(node: Arc<Node>, peer: NodeId, key: Key) {

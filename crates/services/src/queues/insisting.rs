@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use onetrip_commands::{Command, Reply, blocking};
+use onetrip_commands::{Command, Key, Reply, blocking, custody};
 use onetrip_driver::{Sent, Uptime};
 use rand::seq::IteratorRandom;
 use tokio::time::sleep;
@@ -49,9 +49,36 @@ pub async fn leave_receipt(
     reply: &Bytes,
 ) {
     if !line.is_all_received().await {
-        let receipt = blocking::receipt(attempt, since, &Reply::decode(reply));
+        let receipt = custody::receipt(attempt, line.peer, since, &Reply::decode(reply));
         insist(node, receipt, Uptime::now() + PERSISTENCE).await;
     }
+}
+
+pub fn unless_error(reply: Bytes) -> Result<Bytes, Reply> {
+    Some(Reply::decode(&reply)).filter(Reply::is_error).map_or(Ok(reply), Err)
+}
+
+/// Has the parts of a put-back `run` in turn. Gives those for which the key has no room.
+pub async fn put_back<F: Future<Output = Result<Bytes, Reply>>>(
+    parts: &[Command],
+    run: impl Fn(Command) -> F,
+) -> Result<&[Command], Reply> {
+    for (done, part) in parts.iter().enumerate() {
+        if run(part.clone()).await? == blocking::OCCUPIED.encode() {
+            return Ok(&parts[done..]);
+        }
+    }
+    Ok(&[])
+}
+
+/// Tries once to put a deposit back. Returns whether nothing of it is left.
+pub async fn redeem(node: &Node, deposit: &Key) -> bool {
+    let run = |command| async move {
+        unless_error(submit(node, command, Sent::own_work()).await.ok_or(Reply::Nil)?)
+    };
+    let found = final_reply(node.client.submit(custody::fetch(deposit)).await);
+    let Some(parts) = found.as_ref().and_then(custody::deposited) else { return false };
+    put_back(&parts, run).await.is_ok_and(<[_]>::is_empty)
 }
 
 async fn submit(node: &Node, command: Command, sent: Sent) -> Option<Bytes> {

@@ -1,5 +1,6 @@
 //! Takes a blocking pop from its first try to its answer, on its caller's node.
 
+use std::collections::BTreeSet;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -8,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use onetrip_commands::blocking::BlockingPop;
 use onetrip_commands::restore::Gate;
-use onetrip_commands::{Command, Once, Reply, blocking, late, limits};
+use onetrip_commands::{Command, Once, Release, Reply, blocking, custody, late, limits};
 use onetrip_driver::{Client, Error, Outcome, Sent, Uptime, moment};
 use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::version::Version;
@@ -17,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use super::caller::{Caller, PopEvent, PopRequest, PopToken};
 use super::debts::{Debt, Debts};
-use super::insisting::insist;
+use super::insisting::{insist, put_back, unless_error};
 use super::unlisted::Unlisted;
 use crate::node::Node;
 use crate::sighting::Sighting;
@@ -35,6 +36,8 @@ const STILL_WAITING: &str = "still waiting";
 const STOPPING: &str = "this node is shutting down; use another";
 pub(super) const OUT_OF_TOUCH: &str = "this node was out of touch as the wait ended";
 const FORGOTTEN: &str = "this node was out of touch for so long that the pop's token may be gone";
+const DEPOSITED: &str = "WRONGTYPE the key holds a value of another type; what the pop has taken \
+                         is kept, and goes back once that value has gone";
 
 /// The reply of a command that has run. `None` if it may be worth repeating.
 pub(crate) fn final_reply(outcome: Outcome) -> Option<Bytes> {
@@ -73,6 +76,8 @@ pub(super) struct Call {
     pub waiters: Arc<Waiters>,
     pub request: PopRequest,
     pub attempt: Command,
+    /// The cluster's as it began.
+    release: Release,
     /// How long its token is kept.
     kept_ms: u64,
     pub since: (u64, u64),
@@ -138,19 +143,21 @@ impl Waiters {
         request: PopRequest,
     ) -> Result<mpsc::UnboundedReceiver<PopEvent>, Reply> {
         let client = &self.node.client;
+        let release = client.version().release();
         let once = request.token.shared().cloned().unwrap_or_else(|| {
-            let token = blocking::drawn_token(self.node.identity.node, rand::random());
+            let token = blocking::drawn_token(self.node.identity.node, &rand::random::<[u8; 16]>());
             Once::with_life(token, client.longest_once_ttl_ms())
         });
         let mut attempt = request.pop.attempt(&once, moment())?;
         if !matches!(request.token, PopToken::OfApplication(_)) {
-            request.pop.lend(&mut attempt, self.node.identity.node);
+            request.pop.lend(&mut attempt, self.node.identity.node, release);
         }
         let serial = self.last_serial.fetch_add(1, Relaxed);
         let call = |caller| Call {
             waiters: self.clone(),
             debt: self.debts.entry(serial, &attempt.keys),
             attempt,
+            release,
             kept_ms: once.ttl_ms,
             since: (client.date_ms(), serial),
             caller,
@@ -214,20 +221,23 @@ impl Waiters {
         sent: Sent,
     ) -> Result<Reply, Reply> {
         let client = &self.node.client;
-        let run = async |command| {
-            let reply = client.submit_despite_full_disks(command, sent).await?.reply;
-            Some(Reply::decode(&reply)).filter(Reply::is_error).map_or(Ok(reply), Err)
+        let run = |command| async move {
+            unless_error(client.submit_despite_full_disks(command, sent).await?.reply)
         };
         let attempt = pop.attempt(once, moment())?;
         let giving_up = async {
             let reply = run(closing(&attempt)).await?;
             // Without a loan, an earlier release may have put it back already, under another token.
-            if blocking::has_loan(&reply) {
-                for part in pop.undo(&attempt, &reply, undo_life_ms(once.ttl_ms)) {
-                    run(part).await?;
-                }
+            if !blocking::has_loan(&reply) {
+                return Ok(Reply::OK);
             }
-            Ok(Reply::OK)
+            let parts = pop.undo(&attempt, &reply, undo_life_ms(once.ttl_ms));
+            let left = put_back(&parts, run).await?;
+            if left.is_empty() {
+                return Ok(Reply::OK);
+            }
+            run(custody::deposit(left)).await?;
+            Err(Reply::error(DEPOSITED))
         };
         let keys = Vec::from_iter(pop.sources().map(|source| source.key));
         tokio::select! {
@@ -364,6 +374,7 @@ impl Call {
         let life_ms = self.client().longest_once_ttl_ms().saturating_add(wait_ms);
         let note =
             blocking::note(&self.attempt, "began", &Reply::Int(self.since.0 as i64), life_ms);
+        let note = if self.release >= Release::V0_7 { blocking::nameless(note) } else { note };
         let reply = final_reply(self.client().submit_sent_at(note, Sent::own_work()).await);
         match reply.as_ref().map(Reply::decode) {
             Some(Reply::Int(began_ms)) => Ok(began_ms as u64),
@@ -387,9 +398,17 @@ impl Call {
         if !has_ended(&reply) || !(spares_token || self.may_be_forgotten()) {
             return Ok(reply);
         }
-        let receipt = blocking::receipt(&self.attempt, self.since, &blocking::ENDED);
-        let reply = if self.open_tries > 0 { ask(receipt).await? } else { reply };
-        Some(reply).filter(|reply| !has_ended(reply)).ok_or(Error::Unknown(FORGOTTEN))
+        // A wait that has spanned the finalizing may have had tries of both releases.
+        let releases = BTreeSet::from([self.release, self.client().version().release()]);
+        for release in releases.into_iter().filter(|_| self.open_tries > 0) {
+            let (attempt, node) =
+                (self.attempt.clone().under(release), self.waiters.node.identity.node);
+            let reply = ask(custody::receipt(&attempt, node, self.since, &blocking::ENDED)).await?;
+            if !has_ended(&reply) {
+                return Ok(reply);
+            }
+        }
+        Err(Error::Unknown(FORGOTTEN))
     }
 
     async fn answer(&self, answer: Result<Bytes, Error>) {
@@ -409,11 +428,16 @@ impl Call {
         if token.may_be_repeated() {
             return;
         }
-        for part in pop.undo(&self.attempt, reply, undo_life_ms(self.kept_ms)) {
-            let reply = insist(&self.waiters.node, part, from + PERSISTENCE).await;
-            if reply.is_none_or(|it| Reply::decode(&it).is_error()) {
+        let run = |command| async move {
+            let reply = insist(&self.waiters.node, command, from + PERSISTENCE).await;
+            if reply.as_ref().is_none_or(|it| Reply::decode(it).is_error()) {
                 tracing::warn!("could not put back an element whose caller had gone");
             }
+            Ok(reply.unwrap_or_default())
+        };
+        let parts = pop.undo(&self.attempt, reply, undo_life_ms(self.kept_ms));
+        if let Ok(left @ [_, ..]) = put_back(&parts, run).await {
+            _ = run(custody::deposit(left)).await;
         }
     }
 }

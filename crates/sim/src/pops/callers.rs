@@ -81,6 +81,20 @@ impl Pops<'_, '_> {
         }
     }
 
+    /// Begins a request on the first key, which is never repeated or given up.
+    pub(super) fn begin_patient(&mut self, gateway: usize, is_push: bool) -> usize {
+        let (number, since_ms) = (self.records.len(), self.world.gateway_clock_ms(gateway));
+        let waiting =
+            Waiting { since_ms, time_up_us: u64::MAX, listed_us: None, is_excused: false };
+        match is_push {
+            true => self.begin((gateway, 99), Kind::Push, vec![0]),
+            false => self.begin((gateway, 100 + number as u64), Kind::Wait(waiting), vec![0]),
+        }
+        let caller = &mut self.callers[number];
+        (caller.repeat_at_us, caller.hang_up_at_us) = (u64::MAX, u64::MAX);
+        number
+    }
+
     fn begin(&mut self, (gateway, stream): (usize, u64), kind: Kind, keys: Vec<usize>) {
         let (number, now_us, name) = (self.records.len(), self.now_us(), KEYS[keys[0]]);
         let (once, moment) = (token(number), self.moment(gateway));

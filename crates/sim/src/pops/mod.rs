@@ -5,6 +5,7 @@
 //! request has a token, so the [`judge`] knows at the end where each element has gone.
 
 mod callers;
+mod crowd;
 mod judge;
 mod ushers;
 
@@ -21,6 +22,7 @@ use onetrip_protocol::ids::NodeId;
 use onetrip_protocol::usher::{Seat, Usher};
 
 use self::callers::{Caller, RETRY_US};
+pub use self::crowd::serve_crowd;
 use self::judge::{Kind, Record};
 use self::ushers::{Guest, Mail};
 use crate::assorted::draw_setup;
@@ -115,12 +117,24 @@ pub fn run(seed: u64, executor: &mut Executor, options: Options) -> Report {
     world.env.note(format_args!("{setup:?}"));
     let verdict = panics::catch(options.traced, || {
         world.run_until(start_us);
+        let room = dice.pick(&[1, 2, LINE_WAITERS]);
+        let mut pops = Pops::new(&mut world, dice.fork(), room);
+        pops.play(&mut faults, heal_us)?;
+        pops.finish()?;
+        settle_and_check(pops.world, &mut Recorder::default())
+    });
+    let (coverage, trace) = world.finish();
+    *executor = std::mem::take(executor).heeding(Arc::default());
+    Report { verdict, coverage, trace, fingerprint: None }
+}
+
+impl<'a, 'w> Pops<'a, 'w> {
+    fn new(world: &'a mut World<'w>, dice: Dice, room: usize) -> Self {
         let sources = Vec::from_iter(blocking_pop(&[0, 1, 2, 3]).sources());
         world.env.watched = sources.clone();
         sources.iter().for_each(|it| world.env.executor.awaited().set_attended(it, true));
         let (records, callers, ushers, guests, mail, pending, serial, remains) = Default::default();
-        let (world, room, dice) = (&mut world, dice.pick(&[1, 2, LINE_WAITERS]), dice.fork());
-        let mut pops = Pops {
+        Pops {
             world,
             dice,
             room,
@@ -133,17 +147,9 @@ pub fn run(seed: u64, executor: &mut Executor, options: Options) -> Report {
             pending,
             serial,
             remains,
-        };
-        pops.play(&mut faults, heal_us)?;
-        pops.finish()?;
-        settle_and_check(pops.world, &mut Recorder::default())
-    });
-    let (coverage, trace) = world.finish();
-    *executor = std::mem::take(executor).heeding(Arc::default());
-    Report { verdict, coverage, trace, fingerprint: None }
-}
+        }
+    }
 
-impl Pops<'_, '_> {
     fn now_us(&self) -> u64 {
         self.world.env.now_us
     }

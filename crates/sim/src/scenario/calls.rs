@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use onetrip_commands::restore::{ClosedTag, Gate, GateState, RESTORING};
 use onetrip_commands::{Command, Key, Reply, log_end, slot_of_tag};
 use onetrip_protocol::client::{Completion, Failure, Path};
 use onetrip_protocol::ids::Index;
 use onetrip_protocol::transaction::Link;
 
+use super::waiters;
 use super::words::Words;
 use crate::check::{Promise, Violation};
 use crate::history::{Action, KeyId, KeyKind, KeySpec, Moment, OpId, Seen, Step};
@@ -28,6 +30,10 @@ pub struct Calls {
     log_ends: BTreeMap<usize, (Moment, Option<Index>)>,
     /// By ticket, the one right answer to a plain Redis command, unless any will do.
     expected: BTreeMap<usize, Option<Reply>>,
+    /// By key, the ticket of the pop that has borrowed from it.
+    borrowings: BTreeMap<String, usize>,
+    /// By ticket, the replies of those and of plain Redis commands.
+    replies: BTreeMap<usize, Bytes>,
     /// By gateway, the line of its last change of functions, and what that calls the new code.
     loads: BTreeMap<usize, (String, String)>,
 }
@@ -79,11 +85,18 @@ impl Calls {
             self.lines.push(words.line.into());
             return self.recorder.change_functions(world, gateway);
         }
-        if verb == "redis" {
+        if ["redis", "borrow", "put-back"].contains(&verb) {
             let argv = Vec::from_iter(words.by_ref().take_while(|&word| word != "gives"));
-            let command = Command::parse(&argv, Default::default()).expect("it is a command");
-            let caller = Caller { gateway, stream: 1 };
+            let command = match verb {
+                "borrow" => waiters::borrowing(argv[0]),
+                "put-back" => {
+                    waiters::putting_back(argv[0], &self.replies[&self.borrowings[argv[0]]])
+                }
+                _ => Command::parse(&argv, Default::default()).expect("it is a command"),
+            };
+            let caller = Caller { gateway, stream: 1 + u64::from(verb == "put-back") };
             let ticket = self.recorder.send_unrecorded(world, command, caller);
+            self.borrowings.extend((verb == "borrow").then(|| (argv[0].into(), ticket)));
             let expected = match &Vec::from_iter(words.by_ref())[..] {
                 ["anything"] => None,
                 [word] => Some(word.parse().map_or(Reply::OK, Reply::Int)),
@@ -192,6 +205,7 @@ impl Calls {
         }
         if let (Some(expected), Ok(done)) = (self.expected.get(&ticket), result) {
             let (line, reply) = (&self.lines[ticket], Reply::decode(&done.reply));
+            self.replies.insert(ticket, done.reply.clone());
             return match expected.as_ref().is_none_or(|expected| reply == *expected) {
                 true => Ok(format!("{line} -> right")),
                 false => Err(Promise::Serializable.broken(format!("{line}, but gave {reply:?}"))),

@@ -139,6 +139,12 @@ impl<'a> Stage<'a> {
             }
             "waiter" => waiters::join(&self.world, words.word()),
             "accept" => waiters::accept(&self.world, words.word()),
+            "borrowers" => waiters::answer_inquiries(&self.world, words.word() == "late"),
+            "giveup" => waiters::announce(&self.world, words.word(), words.next() == Some("late")),
+            "crowd" => {
+                let served = crate::pops::serve_crowd(&mut self.world)?;
+                self.print(format!("{served} waiters were served in turn"));
+            }
             "finalize" => self.world.env.finalized_us = self.world.env.now_us,
             "wait" => {
                 let time = words.word();

@@ -133,8 +133,10 @@ impl Sweeper {
         if deadlines == Deadlines::Expiries && !sweep.expired.is_empty() {
             shard.tail.log_expiring(core, now);
         }
-        if !sweep.effects.is_empty() {
-            shard.log_removal(core, cx, &sweep.expired, sweep.effects);
+        match deadlines {
+            _ if sweep.effects.is_empty() => {}
+            Deadlines::Timers => shard.log_timed(core, cx, &sweep.expired, sweep.effects, None),
+            _ => shard.log_removal(core, cx, &sweep.expired, sweep.effects),
         }
     }
 }

@@ -65,6 +65,9 @@ impl Pipeline<'_, '_> {
             || self.is_limited() && !self.has_time_left(write, born_ms)
             || !self.phase.has_logged_barrier() && broken(Break::NewLeaderOvertakes)
             || broken(Break::WaiterIsOvertaken)
+            || whom == Overtaken::PutBack && broken(Break::TypeChangeIgnoresBorrowers)
+            || whom == Overtaken::GiveUp && broken(Break::TypeChangeIgnoresGiveUp)
+            || whom == Overtaken::LatePutBack && broken(Break::LateBorrowerIsIgnored)
         {
             return Ok(output);
         }
@@ -177,7 +180,7 @@ impl Pipeline<'_, '_> {
     fn log_unasked(&mut self, command: &Command, mut effects: Effects) {
         if !effects.is_empty() {
             self.shard.tail.log_timers_and_tokens(self.core, self.cx.now, &mut effects);
-            self.shard.log_removal(self.core, self.cx, &command.keys, effects);
+            self.shard.log_timed(self.core, self.cx, &command.keys, effects, None);
         }
     }
 }

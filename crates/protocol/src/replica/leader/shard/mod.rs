@@ -262,6 +262,20 @@ impl Shard {
         core: &mut Core,
         cx: &Context,
         keys: &[Key],
+        mut effects: Effects,
+        name: Option<AttemptName>,
+    ) {
+        // A key that goes may leave its line or its loan behind for a while.
+        self.tail.log_timers(core, cx.now, &mut effects);
+        self.log_timed(core, cx, keys, effects, name);
+    }
+
+    /// The same for effects whose timers are running.
+    pub fn log_timed(
+        &mut self,
+        core: &mut Core,
+        cx: &Context,
+        keys: &[Key],
         effects: Effects,
         name: Option<AttemptName>,
     ) {

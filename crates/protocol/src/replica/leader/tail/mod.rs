@@ -297,6 +297,11 @@ impl Tail {
     pub fn log_timers_and_tokens(&mut self, core: &mut Core, now: Now, effects: &mut Effects) {
         self.open.begin_write();
         tokens::pack_all(core, now, self, effects);
+        self.log_timers(core, now, effects);
+    }
+
+    /// The same for effects that have no tokens.
+    pub fn log_timers(&mut self, core: &mut Core, now: Now, effects: &mut Effects) {
         if start_timers(effects, self.age_ms(now)) {
             self.log_age(core, now);
         }
