@@ -13,20 +13,18 @@ for 20 ms, by its own clock and in its own memory.
 **Fix for a frozen proxy.** The kernel says how long a client was silent before its hang-up, whenever we look. And the hold after a pause now
 begins at 0.1 s, so that all hang-ups are read before any repeat. That short hold has two rounds and no sleep, since a busy machine has many.
 
-**Fix for a stalled game.** A connection's last call counts as abandoned even if it was answered, provided that the hang-up comes late.
-Late is 0.5 s for a reset, which shows an unread reply, and 4 s otherwise. It counts for only 3 s, since such a library has nothing to
-wait for but its first backoff. [The proxy's page](../../docs/proxy.md#a-librarys-own-repeats) has the whole rule.
+**A fix for a stalled game, which we took back.** A connection's last call counted as abandoned for 3 s even if it was answered, provided
+that the hang-up came late: 0.5 s for a reset, which shows an unread reply, and 4 s otherwise. The stalled game then paid once. But an outside
+test showed plain redis-py, with the settings that we advise, refused at every second `INCR` after its pool had closed an idle connection.
+Jedis closes by a reset, so neither kind of hang-up is safe to go by. Those who follow the manual must not pay for those who leave retries on.
 
-**Test.** `a_write_that_is_sent_again_during_a_short_freeze_is_applied_once`, `a_write_that_a_stalled_library_sends_again_is_not_applied_twice`
-and `a_write_is_known_only_until_its_time`.
+**Test.** `a_write_that_is_sent_again_during_a_short_freeze_is_applied_once` and `a_pool_that_closes_an_idle_connection_may_make_the_same_write_again`.
 
 **What went wrong.** Our first version read the socket's error early, which clears it. A busy ioredis's close then passed for a half close, and
 430 of 1,650 writes were applied twice. Only an earlier tester's script showed that, so `a_library_that_sends_until_it_gives_up_has_its_repeat_refused`
 now has the case.
 
-**Cost.** A loop that opens a connection, makes one write, sleeps for 4 s, closes, and at once makes the same write again gets `UNKNOWN`
-every second time. With Jedis, which closes by a reset, 0.5 s of sleep is enough. We judged a true error better than a double payment.
-An idle proxy wakes 25 times a second, and not 5.
+**Cost.** An idle proxy wakes 25 times a second, and not 5.
 
 ## What remains, and why
 
@@ -36,8 +34,7 @@ so every rule fails one of them. It can only choose which.
 | A library's repeat | An honest client | Who fails |
 |---|---|---|
 | It hangs up within 20 ms, and sends again. | A script writes `INCR n` and closes, twice. | The library. The script reads no reply, so it would lose every second write unseen. |
-| It stalls, reads its reply, and times out within 4 s. | A page counts a visit, works for a second and closes, and the next page begins. | The library. The other is plain use, and no library that we know repeats so soon by default. |
-| The same after 4 s. | The same with a slow page. | The honest client, which is told `UNKNOWN`. |
+| It stalls while its reply comes, and times out. | A page counts a visit, its pool closes the idle connection, and the next page begins. | The library. The other is plain use. |
 
 [W7606](W7606-proxy-lets-a-librarys-repeat-through.md) has how the first limit came down from 4 s.
 
@@ -46,4 +43,4 @@ its process. A file in shared memory could hold them. That is possible but was n
 outlives a container, and it would not cover a library that fails over to another proxy. To refuse all writes for a while after each start
 would fail the honest ones, and libraries retry for longer than any tolerable wait.
 
-**Test.** `a_write_that_is_sent_again_at_once_is_not_applied_twice`, which is expected to fail.
+**Test.** `a_write_that_is_sent_again_at_once_is_not_applied_twice` and `a_write_that_a_stalled_library_sends_again_is_not_applied_twice`, which are expected to fail.

@@ -22,7 +22,7 @@ use tokio::time::Instant;
 use crate::connection::Wait;
 
 /// Longer than a library goes on trying.
-pub const KEPT_FOR: Duration = Duration::from_secs(120);
+const KEPT_FOR: Duration = Duration::from_secs(120);
 const MOST_WRITES: usize = 1 << 18;
 /// Of answered writes that are older, or beyond so many, only a [`Beginning`] is kept.
 pub const PIPELINE_SPAN: Duration = Duration::from_secs(2);
@@ -49,7 +49,7 @@ struct Writes {
 
 struct Count {
     writes: u32,
-    until: Instant,
+    at: Instant,
     /// Set for the first of the writes that its connection had forgotten.
     beginning: Option<Box<Beginning>>,
     /// Whether the client has had its replies after all. It is closed once that is final.
@@ -84,14 +84,14 @@ impl Abandoned {
         hasher.finish()
     }
 
-    pub fn add(&self, recent: Recent, fate: &Fate, until: Instant) {
+    pub fn add(&self, recent: Recent, fate: &Fate, now: Instant) {
         let Writes { counts, len, .. } = &mut *self.writes.lock();
         let own = fate.0.subscribe();
         if let Some(&first) = recent.forgotten.samples.first().filter(|_| *len < MOST_WRITES) {
             let (beginning, was_answered) = (Some(recent.forgotten.into()), own.clone());
             counts.entry(first).or_default().push(Count {
                 writes: 1,
-                until,
+                at: now,
                 beginning,
                 was_answered,
             });
@@ -104,7 +104,7 @@ impl Abandoned {
                 None => {
                     counts.push(Count {
                         writes: 1,
-                        until,
+                        at: now,
                         beginning: None,
                         was_answered: own.clone(),
                     });
@@ -120,11 +120,11 @@ impl Abandoned {
         if !self.has_any.load(Relaxed) {
             return Finding::New;
         }
-        let is_left = |it: &Count| !*it.was_answered.borrow() && now < it.until;
+        let is_left = |it: &Count| !*it.was_answered.borrow();
         let Writes { counts, len, pruned_at } = &mut *self.writes.lock();
         if pruned_at.is_none_or(|at| now - at > KEPT_FOR / 16) {
             counts.retain(|_, counts| {
-                counts.retain(is_left);
+                counts.retain(|it| is_left(it) && now - it.at < KEPT_FOR);
                 !counts.is_empty()
             });
             counts.shrink_to_fit();
@@ -250,7 +250,7 @@ fn a_write_waits_for_the_fate_of_each_that_it_may_repeat() {
     let [half_closed, gone] = [1, 2].map(|writes| {
         let (mut recent, fate) = (Recent::default(), Fate::default());
         (0..writes).for_each(|id| recent.push(id, 7, 0, now));
-        abandoned.add(recent, &fate, now + KEPT_FOR);
+        abandoned.add(recent, &fate, now);
         fate
     });
     assert!(matches!(abandoned.take(8, true, now), Finding::New));
@@ -264,23 +264,13 @@ fn a_write_waits_for_the_fate_of_each_that_it_may_repeat() {
 }
 
 #[test]
-fn a_write_is_known_only_until_its_time() {
-    let (abandoned, now) = (Abandoned::default(), Instant::now());
-    let (mut recent, until) = (Recent::default(), now + Duration::from_secs(1));
-    (0..2).for_each(|id| recent.push(id, 7, 0, now));
-    abandoned.add(recent, &Fate::default(), until);
-    assert!(matches!(abandoned.take(7, true, now), Finding::Repeat(_)));
-    assert!(matches!(abandoned.take(7, true, until), Finding::New));
-}
-
-#[test]
 fn the_forgotten_beginning_of_a_pipeline_is_known_when_it_comes_again() {
     let (abandoned, now) = (Abandoned::default(), Instant::now());
     let refused = |fingerprints: &[u64]| {
         let mut recent = Recent::default();
         (0..100).for_each(|id| recent.push(id, id, id, now));
         recent.push(100, 100, 100, now + 2 * PIPELINE_SPAN);
-        abandoned.add(recent, &Fate::default(), now + KEPT_FOR);
+        abandoned.add(recent, &Fate::default(), now);
         let Finding::Repeat(mut resend) = abandoned.take(0, true, now) else { return 0 };
         let is_refused = |it: &&u64| {
             resend = resend.take().and_then(|resend| resend.go_on(**it));

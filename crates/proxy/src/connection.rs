@@ -18,7 +18,7 @@ use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
-use crate::abandoned::{Fate, KEPT_FOR};
+use crate::abandoned::Fate;
 use crate::gathering::{Gathering, Piece};
 use crate::pauses::{Pause, Reader};
 use crate::replies::error;
@@ -52,12 +52,6 @@ const HAS_SEEN_AN_OUTAGE: Duration = Duration::from_secs(4);
 const HAS_GIVEN_UP: Duration = Duration::from_millis(500);
 /// The longest wait for the nodes' table of commands, which the first client may have to fetch.
 const TABLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A library whose process has stalled times out on a reply that has come in time. Its hang-up is a
-/// reset if it has not read that. Otherwise it looks like any close of an idle connection, which
-/// therefore counts only after nearly redis-py's default timeout.
-const MAY_HAVE_TIMED_OUT: Duration = Duration::from_secs(4);
-/// Such a library sends again after its first backoff, since nothing else has failed.
-const RESENT_WITHIN: Duration = Duration::from_secs(3);
 const LAST_READ_WITHIN: Duration = Duration::from_secs(1);
 /// A socket that is closed answers what is written to it with a reset.
 const RESET_WITHIN: Duration = Duration::from_millis(250);
@@ -366,11 +360,7 @@ impl Connection {
         } else if self.may_resend(now) {
             self.session.may_hold_writes = false;
             let (fate, _) = self.fate.insert((Fate::default(), !self.has_waited_in_vain(now)));
-            self.proxy.abandoned.add(
-                std::mem::take(&mut self.session.recent),
-                fate,
-                now + KEPT_FOR,
-            );
+            self.proxy.abandoned.add(std::mem::take(&mut self.session.recent), fate, now);
         }
         self.has_hung_up = true;
         self.session.repeater.stop_repeating();
@@ -511,19 +501,14 @@ impl Connection {
             End::Broken => has_waited || was_slow,
             End::Answered => was_slow && is_broken,
         };
-        let least_stall = if is_broken { HAS_GIVEN_UP } else { MAY_HAVE_TIMED_OUT };
-        let may_have_stalled = (is_broken || self.has_hung_up)
-            && (least_stall..KEPT_FOR).contains(&(now - self.read_at));
-        let is_abandoned = may_resend || self.fate.is_some();
-        if is_abandoned || may_have_stalled && !recent.is_empty() {
+        if may_resend || self.fate.is_some() {
             // Some libraries end every call with a reset, and would be refused for ever.
             if !has_waited && !matches!(end, End::Dropped) {
                 recent.forget_refusals();
             }
             recent.retain(|id| in_doubt_until.is_some() || replies.is_answered(id));
             let (fate, may_be_half_closed) = self.fate.get_or_insert_default();
-            let kept_for = if is_abandoned { KEPT_FOR } else { RESENT_WITHIN };
-            self.proxy.abandoned.add(std::mem::take(recent), fate, now + kept_for);
+            self.proxy.abandoned.add(std::mem::take(recent), fate, now);
             *may_be_half_closed &= !may_resend && !is_broken;
         }
         // Only now may a hold end, and let the resends in.
