@@ -87,7 +87,10 @@ struct Connection {
     has_hung_up: bool,
     /// Set once its writes count as abandoned, with whether it may have closed only its own half.
     fate: Option<(Fate, bool)>,
+    /// Since then it has listened, and heard nothing.
     read_at: Instant,
+    /// It had no room for more input, so the client's silence is our own.
+    is_deaf: bool,
     written_at: Instant,
     table_wait: Option<Wait>,
     gathering: Gathering,
@@ -118,6 +121,7 @@ pub async fn serve(proxy: Arc<Proxy>, socket: TcpStream, client: IpAddr, mut rea
         has_hung_up: false,
         fate: None,
         read_at: now,
+        is_deaf: false,
         written_at: now,
         table_wait: None,
         gathering: Gathering::default(),
@@ -239,7 +243,11 @@ impl Connection {
                 if may_give_up && !self.has_hung_up {
                     self.socket.take_error()?.map_or(Ok(()), Err)?;
                 }
+                self.is_deaf = true;
                 break;
+            }
+            if std::mem::take(&mut self.is_deaf) {
+                self.read_at = now;
             }
             if self.input.capacity() - self.input.len() < self.read_bytes / 2 {
                 self.input.reserve(self.read_bytes);

@@ -443,7 +443,7 @@ fn reply_to_the_same_write_after_a_late_close(reads_reply: bool) -> String {
     std::thread::sleep(Duration::from_secs(4));
     drop(socket);
     eventually("the proxy has seen that", || metric("connections") == 1.0);
-    again.call(&["INCR", "gold"])
+    again.call(&["INCR", "gold"]).text
 }
 
 #[test]
@@ -455,6 +455,25 @@ fn a_pool_that_closes_an_idle_connection_may_make_the_same_write_again() {
 #[should_panic(expected = "it was applied twice")]
 fn a_write_that_a_stalled_library_sends_again_is_not_applied_twice() {
     assert!(reply_to_the_same_write_after_a_late_close(false) != ":2", "it was applied twice");
+}
+
+#[test]
+fn a_half_close_that_the_proxy_reads_late_ends_no_pipeline() {
+    // RESET waits for the GET, and the proxy stops reading with the last byte of these.
+    const COUNT: usize = (256 << 10) / b"PING a\r\n".len();
+    let cluster = one_node();
+    let (proxy, metric) = start_with_metrics(&cluster, &[]);
+    let mut wire = Wire::open(&proxy.address);
+    wire.expect(&[("GET a", "$-1")]);
+    cluster.fault(Fault::pause([cluster.node(0).name])).unwrap();
+    let batches = metric("batches_total");
+    wire.write(format!("GET a\r\nRESET\r\n{}", "PING a\r\n".repeat(COUNT)).as_bytes()).unwrap();
+    wire.finish_writing();
+    eventually("it has begun", || metric("batches_total") > batches);
+    // A client that had waited this long to hang up would have given up.
+    std::thread::sleep(Duration::from_millis(600));
+    cluster.fault(Fault::resume([cluster.node(0).name])).unwrap();
+    assert_eq!(std::iter::from_fn(|| wire.read()).count(), 2 + COUNT);
 }
 
 #[test]
