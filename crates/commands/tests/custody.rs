@@ -203,3 +203,19 @@ fn a_put_backs_token_does_not_keep_its_keys_name() {
     pass(&mut shard, 60_000);
     assert!(!holds(&shard, "secret"));
 }
+
+#[test]
+fn the_deadline_of_a_queue_that_another_type_has_followed_drops_nothing_of_the_next() {
+    let marked = ["SET k closed NX", "RPUSH new a b", "PEXPIRE new 90000", "RENAME new k"];
+    for (refill, pop, read) in [
+        (&["ZADD k 1 a 2 b", "PEXPIRE k 90000"][..], "BZPOPMIN k 0", "ZRANGE k 0 -1"),
+        (&marked, "BLPOP k 0", "LRANGE k 0 -1"),
+    ] {
+        let (mut shard, _) = lent(&["RPUSH k old", "PEXPIRE k 4000"], "BLPOP k 0");
+        pass(&mut shard, 5000);
+        send(&mut shard, refill);
+        let undo = shard.borrow(pop, "later");
+        put_back(&mut shard, &undo[0]);
+        assert_eq!(shard.run(read), list("a b"), "{pop}");
+    }
+}

@@ -9,7 +9,7 @@ use crate::keyspace::Slot;
 use crate::keyspace::loan::Knowledge;
 use crate::program::{Call, Program, malformed};
 use crate::table::{Spec, Verb};
-use crate::{Moment, Reply, limits, text};
+use crate::{Moment, Release, Reply, limits, text};
 
 /// For a program that [has a loan](Program::has_loan), [has waited](Program::has_waited) or has a
 /// turn.
@@ -54,6 +54,10 @@ fn try_pop(program: &Program, mut pop: Pop, scope: &mut Scope) -> Answer {
     let (node, is_nameless) = (seed & !NAMELESS, seed & NAMELESS != 0);
     let slot = scope.slot(key)?;
     let loan = slot.header.lend(token, pop.is_of_sorted_sets(), node, (now_ms, program.release));
+    // The queue may have got its deadline while the loan was displaced.
+    if expire_at_ms.is_some() && program.release >= Release::V0_7 {
+        slot.header.note_new_deadline(now_ms);
+    }
     if !slot.exists() {
         slot.header.note_lost_deadline(expire_at_ms);
     }
@@ -138,7 +142,7 @@ impl Scope<'_, '_> {
                 Verb::LTrim | Verb::ZRemRangeByRank | Verb::ZRemRangeByScore | Verb::ZRemRangeByLex
             );
         // Earlier releases do not note why a key is absent.
-        let is_old = self.meter.release.get() < crate::Release::V0_7;
+        let is_old = self.meter.release.get() < Release::V0_7;
         let may_come_back = |slot: &Slot| {
             !slot.exists()
                 && slot.header.loan.is_none_or(|it| is_old || it.is_renamed || !it.notes_renames)
