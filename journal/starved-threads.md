@@ -75,11 +75,15 @@ connections 12%, the sessions 9%, and the log 3%. Copying is 7% in all, and only
 ## Large values
 
 On quiet cores every second has a p99 of 2 to 5 ms over the floor, but for the ninth, which is bad in all regions and worst in us-west.
-**We take that for leaders that gather, but have not confirmed it.** Creating the players is a burst, which spreads the
-leaders. After a burst of under 10 s they all return at once, when the lull has lasted as long. A node on crowded cores
-never counts as lightly loaded, so our runs there could not show it. `cause=gather` in the log of us-west would.
+**The cause is leaders that gather, and not the size of the values.** Creating the players is a burst, which spreads the
+leaders. After a burst of under 10 s, all 16 of us-west's return in one instant, once the lull has lasted as long. We suppose that
+0.5.0 takes over 10 s to create these players, and so holds its leaders for two minutes.
 
-To hold the leaders for two minutes after any burst would only move those handoffs out of the run.
+A node on crowded cores never counts as lightly loaded, which hid this from our runs. So we patched one to judge its load as if it had 28
+cores. In the second of the handoffs, p99 was 124 ms over the floor in us-east and 166 in us-west, against 4 to 40 in the other seconds.
+
+**This is not fixed.** Handing off one by one would delay as many writes, and a hold of two minutes would only move them out of the run.
+Without trades, gathering gains about 2 ms on the ordered path. So the cure is to gather only for trades, which changes where an idle cluster is led.
 
 | Wrong guess | What ruled it out |
 |---|---|
