@@ -26,3 +26,14 @@ The repairs had no further reader, and neither had these later changes:
 - `three_nodes_in_one_region` waits for `status` before it reads it.
 
 The rows that [the verdicts for 0.6.0](changed-tests-of-0.6.0.md) find weaker are still so, but for the count of allocated bytes.
+
+## The door
+
+Their author wrote this section, and nobody else has checked it yet.
+
+| Test | What changed |
+|---|---|
+| `hundreds_of_costly_pipelines_end_and…` | It is stricter. The light connection may no longer be refused unless the machine stalls, and nor may a second user's pipelines. How late an answer may come is asserted in [the door's model](a-fair-door.md#the-model). |
+| The door's test of the order of calls | Sixteen is now the room that its shard has, and no constant of the door's. |
+| `a_slow_shard_holds_up_only_a_few_connections…` | Those that are refused at once are now heavy, and a light one must still wait its turn. |
+| `the_odd_refusal_among_many_commands…` | The commands that pass are now of the same shard, since a debt is one shard's. |

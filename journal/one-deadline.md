@@ -16,8 +16,8 @@ answered after 17.5 s.
 - A command that is overdue is refused unsent.
 - One that is sent after a twentieth of its timeout is given up by the gateway, a twentieth after that timeout. A write then gets `UNKNOWN`,
   which is true, since its deadline has passed. Replies leave in order, so a connection needs one timer, and only for such commands.
-- The connection reads up to 2 KiB behind a command at the door. A reset ends it at once. After a mere end of input the command waits for a
-  tenth of the timeout, unless it belongs to a bulk load.
+- A connection at the door asks the kernel ten times in a timeout whether its client has hung up. Its command then waits for only a tenth of the
+  timeout, unless it belongs to a bulk load or has over 2 KiB of input behind it.
 
 ## The options
 

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use onetrip_commands::{Command, Key};
-use onetrip_protocol::credits::Slack;
 use onetrip_protocol::dispatcher::{Submission, shard_of};
 use onetrip_protocol::ids::ShardId;
 use onetrip_protocol::transaction::Link;
@@ -16,7 +15,7 @@ use onetrip_transport::IoThread;
 use parking_lot::Mutex;
 
 use crate::shards::Shards;
-use crate::{Need, Recipient, Sent, StreamId, Waiter};
+use crate::{Need, Recipient, Rooms, Sent, StreamId, Waiter};
 
 /// The way in for one thread's connections. A stream stays in order only if all its commands go
 /// through the same intake.
@@ -39,39 +38,14 @@ impl Intake {
         intake
     }
 
-    /// If not, every shard has room.
-    pub fn is_short(&self) -> bool {
-        self.shards.rooms.is_any_short()
+    /// What says whether a command should be sent now.
+    pub fn rooms(&self) -> &Rooms {
+        &self.shards.rooms
     }
 
     /// The shard that has this key of a user's.
     pub fn shard_of(&self, key: &[u8]) -> ShardId {
         Key::user(key).shard(self.shards.count())
-    }
-
-    /// Whether a lease lets this region answer that shard's reads, so that they take no places.
-    pub fn are_reads_free(&self, shard: ShardId) -> bool {
-        self.shards.rooms.are_reads_free(shard)
-    }
-
-    /// Whether a command should be sent to that shard now. If not, it had better wait unread.
-    pub fn has_room(&self, shard: ShardId, stream: StreamId, need: Need) -> bool {
-        self.shards.rooms.has_room(shard, stream, need)
-    }
-
-    /// Whether a connection whose commands are answered promptly may send one all the same.
-    pub fn has_extra_room(&self, shard: ShardId, stream: StreamId) -> bool {
-        self.shards.rooms.has_extra_room(shard, stream)
-    }
-
-    /// The share of the repeats that the shard's leader has time for.
-    pub fn slack(&self, shard: ShardId) -> Slack {
-        self.shards.rooms.slack(shard)
-    }
-
-    /// Whether the shard is short of room only because its leader is new, or has been silent.
-    pub fn is_settling(&self, shard: ShardId) -> bool {
-        self.shards.rooms.is_settling(shard)
     }
 
     /// As [`Client::submit_to`](crate::Client::submit_to). It takes the command whatever the load,
@@ -95,7 +69,7 @@ impl Intake {
         }
         let shard = shard_of(&command, stream.0, self.shards.count()).filter(|_| link.is_none());
         let submission = self.shards.submission(shard, stream, command, sent, (recipient, ticket));
-        let has_room = self.has_room(submission.token.place.shard, stream, Need::Write);
+        let has_room = self.rooms().has_room(submission.token.place.shard, stream, Need::Write);
         let (batch, task) = &mut *self.gathered.lock();
         batch.push(Submission { link, ..submission });
         task.take().into_iter().for_each(Waker::wake);

@@ -30,7 +30,7 @@ pub use onetrip_protocol::client::{Completion, Path};
 pub use onetrip_protocol::settings::ClientSettings;
 pub use onetrip_protocol::transaction::{Link, rooms_for_chains};
 pub use outcome::{Outcome, Pending, Recipient};
-pub use rooms::{COMMAND_OVERHEAD_BYTES, Need, charged_bytes};
+pub use rooms::{COMMAND_OVERHEAD_BYTES, Demand, Need, Place, Rooms, charged_bytes};
 pub use sent::Sent;
 pub use shards::{Outcomes, Waiter, Workers};
 pub use stats::{Histogram, Stats};

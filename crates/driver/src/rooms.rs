@@ -4,6 +4,7 @@
 //! takes a place of that. Apart from it, the commands under way have a bound in memory. Nothing is
 //! refused here: a gateway that finds no room leaves its input unread.
 
+use std::ops::{AddAssign, SubAssign};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU8, AtomicUsize};
 
@@ -41,6 +42,27 @@ pub enum Need {
     Spare,
 }
 
+/// Some commands that are about to be sent.
+#[derive(Clone, Copy, Default)]
+pub struct Demand {
+    /// How many they are.
+    pub commands: usize,
+    /// About how much memory they take in all. See [`charged_bytes`].
+    pub bytes: usize,
+}
+
+impl AddAssign for Demand {
+    fn add_assign(&mut self, other: Demand) {
+        (self.commands, self.bytes) = (self.commands + other.commands, self.bytes + other.bytes);
+    }
+}
+
+impl SubAssign for Demand {
+    fn sub_assign(&mut self, other: Demand) {
+        (self.commands, self.bytes) = (self.commands - other.commands, self.bytes - other.bytes);
+    }
+}
+
 /// The memory that one command holds until it ends.
 #[derive(Clone, Copy)]
 pub struct Place {
@@ -51,6 +73,7 @@ pub struct Place {
     bytes: u32,
 }
 
+/// One for each node.
 pub struct Rooms {
     by_shard: Vec<ShardsRoom>,
     /// The memory of the commands that span shards, which have a bound of their own.
@@ -106,6 +129,7 @@ impl ShardsRoom {
 }
 
 impl Rooms {
+    /// Every shard has ample room.
     pub fn new(shards: u16, settings: &ClientSettings) -> Rooms {
         let ample = |_| ShardsRoom {
             places: ENDLESS.into(),
@@ -134,10 +158,18 @@ impl Rooms {
         self.spanning_bytes.load(Relaxed) >= self.most_bytes * SHARDS_OF_ROOM / 2
     }
 
+    /// If not, every shard has room.
     pub fn is_any_short(&self) -> bool {
         self.is_any_short.load(Relaxed)
     }
 
+    /// Whether requests wait for the shard's leader, or fill much of its memory.
+    pub fn is_short(&self, shard: ShardId) -> bool {
+        let room = &self.by_shard[usize::from(shard)];
+        room.is_scarce() || room.bytes_against(true) >= room.bound_bytes(Need::Spare)
+    }
+
+    /// Whether a lease lets this region answer that shard's reads, so that they take no places.
     pub fn are_reads_free(&self, shard: ShardId) -> bool {
         self.by_shard[usize::from(shard)].are_reads_free.load(Relaxed)
     }
@@ -166,6 +198,7 @@ impl Rooms {
                 && (is_readers || room.waits_for_keys.load(Relaxed) || is_full_for_another_shard())
     }
 
+    /// Whether a command should be sent to that shard now. If not, it had better wait unread.
     pub fn has_room(&self, shard: ShardId, stream: StreamId, need: Need) -> bool {
         let room = &self.by_shard[usize::from(shard)];
         let has_place = match need {
@@ -188,10 +221,36 @@ impl Rooms {
             && (has_reserve || self.has_memory(room, stream, Need::Write))
     }
 
+    /// Whether the room that a command has found is more than those `ahead` of it will take.
+    pub fn has_more_than(
+        &self,
+        shard: ShardId,
+        need: Need,
+        has_extra: bool,
+        ahead: Demand,
+    ) -> bool {
+        let room = &self.by_shard[usize::from(shard)];
+        let places = room.places.load(Relaxed);
+        let (places, copies) = match need {
+            Need::Spare if places > 0 => (places - room.kept.load(Relaxed), 1),
+            Need::Read if room.are_reads_free.load(Relaxed) => (ENDLESS, COPIES_OF_A_READ),
+            _ => (
+                places + if has_extra { room.extra.load(Relaxed) } else { 0 },
+                if need == Need::Read { COPIES_OF_A_READ } else { 1 },
+            ),
+        };
+        // One that has found room in a full memory is not held to that bound.
+        let free_bytes = room.bound_bytes(need).checked_sub(room.bytes_against(false));
+        let wanted_bytes = copies * ahead.bytes.max(ahead.commands * self.least_bytes);
+        places > ahead.commands as i64 && free_bytes.is_none_or(|free| free > wanted_bytes)
+    }
+
+    /// The share of the repeats that the shard's leader has time for.
     pub fn slack(&self, shard: ShardId) -> Slack {
         Slack(self.by_shard[usize::from(shard)].slack.load(Relaxed))
     }
 
+    /// Whether the shard is short of room only because its leader is new, or has been silent.
     pub fn is_settling(&self, shard: ShardId) -> bool {
         self.by_shard[usize::from(shard)].is_settling.load(Relaxed)
     }
@@ -220,6 +279,7 @@ impl Rooms {
         Place { shard, spans_shards, stream, bytes: bytes as u32 }
     }
 
+    /// Gives back the memory of a command that has ended.
     pub fn end(&self, Place { shard, spans_shards, stream, bytes }: Place) {
         let room = &self.by_shard[usize::from(shard)];
         room.bytes[usize::from(!stream.user().may_write())].fetch_sub(bytes as usize, Relaxed);
@@ -229,6 +289,7 @@ impl Rooms {
         }
     }
 
+    /// Says whether some commands wait for their keys while the leader serves others.
     pub fn set_waits_for_keys(&self, shard: ShardId, is_so: bool) {
         self.by_shard[usize::from(shard)].waits_for_keys.store(is_so, Relaxed);
     }

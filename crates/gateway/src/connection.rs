@@ -20,7 +20,8 @@ use tokio::time::{Sleep, sleep, timeout};
 
 use crate::arrival::{Arrival, long_wait};
 use crate::budget::Permit;
-use crate::door::Backlog;
+use crate::deadlines::HUNG_UP_PART;
+use crate::door::{Backlog, timeout_of};
 use crate::input::{Input, MAX_READ_BYTES, MIN_READ_BYTES};
 use crate::limiters::Limiters;
 use crate::pulse::Watch;
@@ -94,6 +95,8 @@ pub struct Connection {
     permit: Option<UnauthenticatedPermit>,
     /// Runs while the client has yet to log in, or holds a large buffer. See [`IDLE_TIMEOUT`].
     deadline: Option<Pin<Box<Sleep>>>,
+    /// See [`Connection::look_for_hang_up`].
+    next_look: Option<Pin<Box<Sleep>>>,
     made_progress: bool,
     /// Held while a reply has yet to be made or written. See [`Shared::debts`].
     debt: Option<Arc<()>>,
@@ -137,6 +140,7 @@ impl Connection {
             written: 0,
             handovers: Vec::new(),
             deadline: None,
+            next_look: None,
             made_progress: false,
             debt: None,
         }
@@ -218,7 +222,7 @@ impl Connection {
             starved = self.take_commands(cx, REFUSED_PER_STARTED * allowed, true)?;
         }
         if self.session.is_at_door() {
-            self.look_for_hang_up(cx)?;
+            self.look_for_hang_up(cx);
         }
         self.watch_backlog(starved);
         if self.session.is_popping() && self.has_client_left(cx)? {
@@ -296,13 +300,18 @@ impl Connection {
         Ok(self.input_ended)
     }
 
-    /// Reads on behind a command at the door, but so little that a load stays in its socket.
-    fn look_for_hang_up(&mut self, cx: &mut Context) -> io::Result<()> {
-        while self.input.bytes.len() < MIN_READ_BYTES && self.read(cx)? {}
-        if self.input_ended {
-            self.session.note_hang_up();
+    /// Call while a command is at the door. To read on would wake the connection for each packet.
+    fn look_for_hang_up(&mut self, cx: &mut Context) {
+        let timeout = self.shared.client.request_timeout();
+        let next = || Box::pin(sleep(timeout / HUNG_UP_PART));
+        while self.next_look.get_or_insert_with(next).as_mut().poll(cx).is_ready() {
+            self.next_look = None;
+            // One that has sent much is more likely a loader that has no more to send.
+            let waiting_bytes = || self.input.bytes.len() + self.socket.unread_bytes();
+            if self.socket.has_hung_up() && waiting_bytes() < MIN_READ_BYTES {
+                self.session.note_hang_up();
+            }
         }
-        Ok(())
     }
 
     fn may_read_on(&self) -> bool {
@@ -337,7 +346,7 @@ impl Connection {
         if starved || !(self.wants_commands() || self.session.is_at_door()) {
             return self.backlog.clear();
         }
-        self.backlog.note(self.session.now, arrived_bytes);
+        self.backlog.note(self.session.now, timeout_of(&self.shared.client), arrived_bytes);
     }
 
     /// True if it stopped for lack of input. Beyond its share of the thread it takes only stale
@@ -368,7 +377,8 @@ impl Connection {
             match parsed {
                 Ok(Some(request)) => {
                     self.session.set_arrival(self.arrived_after);
-                    self.session.set_wait(self.backlog.since(self.parsed_bytes()), is_beyond_share);
+                    let since = self.backlog.since(self.parsed_bytes());
+                    self.session.set_wait(since, self.input.bytes.len(), is_beyond_share);
                     self.session.handle(request);
                 }
                 Ok(None) => starved = !self.read(cx)?,

@@ -22,7 +22,7 @@ const GRACE_PART: u32 = 20;
 /// of the timeout.
 const FAILED_LOAD_PART: u32 = 10;
 /// A client that has hung up is waited for this long, since it may only have no more to send.
-const HUNG_UP_PART: u32 = 10;
+pub const HUNG_UP_PART: u32 = 10;
 
 /// A command, as far as its time goes.
 #[derive(Clone, Copy)]

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use onetrip_driver::Uptime;
 
-/// Input that arrives within this time goes stale together, and its refusals share a packet.
-const MARK_EVERY: Duration = Duration::from_millis(100);
+/// Input that arrives within this part of the [timeout](super::timeout_of) goes stale together, and
+/// its refusals share a packet.
+const MARK_PART: u32 = 100;
 const MOST_MARKS: usize = 32;
 
 #[derive(Default)]
@@ -27,8 +28,8 @@ impl Backlog {
     }
 
     /// Call when input may be left waiting for the node. Only the kernel knows `arrived_bytes`.
-    pub fn note(&mut self, now: Uptime, arrived_bytes: impl FnOnce() -> u64) {
-        if self.looked_at.is_some_and(|at| now < at + MARK_EVERY) {
+    pub fn note(&mut self, now: Uptime, timeout: Duration, arrived_bytes: impl FnOnce() -> u64) {
+        if self.looked_at.is_some_and(|at| now < at + timeout / MARK_PART) {
             return;
         }
         self.looked_at = Some(now);

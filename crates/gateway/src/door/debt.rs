@@ -1,4 +1,4 @@
-//! The commands that have been refused, and will come back.
+//! One shard's commands that have been refused, and will come back.
 //!
 //! Only spare capacity pays such a debt, which can take far longer than the surge that left it. If
 //! all waited in one queue meanwhile, all would be late. So a debt makes the queue short, and the
@@ -11,24 +11,18 @@ use onetrip_driver::{Error, Uptime};
 
 use super::{Patience, Time};
 
-/// A leader's death leaves a shorter wait than this, even while its successor has too many shards.
-const PATIENCE: Duration = Duration::from_millis(3500);
+/// How long a command waits, in percent of the timeout. A leader's death leaves a shorter wait,
+/// even while its successor has too many shards.
+const PATIENCE_PERCENT: u32 = 35;
 /// It is no more than this part of a [long wait](crate::arrival::long_wait), since a refusal does
 /// less harm than a connection that is closed.
 const PATIENCE_PART: u32 = 2;
 /// During a debt it is shorter, but outlasts a hiccup, since repeats then leave all the room.
-const PATIENCE_IN_DEBT: Duration = Duration::from_secs(1);
+const PATIENCE_IN_DEBT_PERCENT: u32 = 10;
 /// It is this short while the new commands alone are too many, which holds for so long after the
 /// last sign of it.
-const PATIENCE_IN_SURGE: Duration = Duration::from_millis(200);
+const PATIENCE_IN_SURGE_PERCENT: u32 = 2;
 const SURGE_OUTLASTS: Duration = Duration::from_millis(500);
-/// A shorter wait begins a debt too if a crowd has had it for this long. Each of them holds up its
-/// connection's commands for all the other shards.
-const LONGEST_CROWD: Duration = Duration::from_millis(1500);
-/// The same if a new or silent leader has caused it. Spare capacity usually ends that by itself.
-const LONGEST_EXCUSED_CROWD: Duration = Duration::from_secs(9);
-/// A crowd is the same one if it is seen again within this time.
-const CROWD_OUTLASTS: Duration = Duration::from_millis(500);
 /// A debt lasts for this long after the last of its commands was due back.
 const OUTLASTS: Duration = Duration::from_secs(1);
 /// A client stays away for up to twice as long, at random. The texts are few, since the Rust client
@@ -41,8 +35,8 @@ const REFUSALS: [(Duration, &str); 6] = [
     (Duration::from_millis(2000), "the shard is overloaded; retry after 2000 ms"),
     (Duration::from_millis(4000), "the shard is overloaded; retry after 4000 ms"),
 ];
-/// Refused commands are told to return this far apart, as far as those times allow. Refusing all of
-/// them again then takes a few percent of the thread.
+/// A thread's refused commands are told to return this far apart, as far as those times allow.
+/// Refusing all of them again then takes a few percent of it.
 const RETURNS_APART: Duration = Duration::from_micros(100);
 /// A refusal outweighs so many new commands that pass. A surge lasts only while refusals prevail,
 /// since its short patience would turn the odd refusal into more, and so keep itself going.
@@ -52,9 +46,6 @@ const MOST_PASSES: u32 = 64 * PASSES_A_REFUSAL;
 pub struct Debt {
     ends: Uptime,
     surge_ends: Uptime,
-    /// When the last crowd was first seen, and last.
-    crowd: (Uptime, Uptime),
-    is_crowd_excused: bool,
     /// When the last of the refused commands is due back.
     booked_until: Uptime,
     /// See [`PASSES_A_REFUSAL`].
@@ -63,14 +54,11 @@ pub struct Debt {
 
 impl Debt {
     pub fn new(now: Uptime) -> Debt {
-        Debt {
-            ends: now,
-            surge_ends: now,
-            crowd: (now, now),
-            is_crowd_excused: false,
-            booked_until: now,
-            passes: 0,
-        }
+        Debt { ends: now, surge_ends: now, booked_until: now, passes: 0 }
+    }
+
+    pub fn ends(&self) -> Uptime {
+        self.ends
     }
 
     pub fn lasts(&self, now: Uptime) -> bool {
@@ -82,43 +70,39 @@ impl Debt {
         now < self.surge_ends
     }
 
-    /// Whether a command that has waited since then would be refused during a surge.
-    pub fn is_late(since: Uptime, now: Uptime) -> bool {
-        now >= since + PATIENCE_IN_SURGE
+    /// A command that has waited for this long would be refused during a surge.
+    pub(super) fn late_after(time: Time) -> Duration {
+        time.percent(PATIENCE_IN_SURGE_PERCENT)
     }
 
-    /// Many connections are waiting with commands that are late.
-    pub fn note_crowd(&mut self, now: Uptime, is_excused: bool) {
-        let (first, last) = self.crowd;
-        let is_same = now < last + CROWD_OUTLASTS;
-        self.crowd = (if is_same { first } else { now }, now);
-        self.is_crowd_excused = is_excused || is_same && self.is_crowd_excused;
-        let longest = if self.is_crowd_excused { LONGEST_EXCUSED_CROWD } else { LONGEST_CROWD };
-        if now >= self.crowd.0 + longest {
-            self.note_surge(now);
-        }
+    pub(super) fn is_late(since: Uptime, time: Time) -> bool {
+        time.now >= since + Debt::late_after(time)
     }
 
     /// New commands have waited for too long.
-    fn note_surge(&mut self, now: Uptime) {
+    pub fn note_surge(&mut self, now: Uptime) {
+        if !self.is_surging(now) {
+            self.passes = 0;
+        }
         (self.surge_ends, self.ends) = (now + SURGE_OUTLASTS, self.ends.max(now + OUTLASTS));
     }
 
-    pub(super) fn is_stale(&self, since: Uptime, Time { now, long_wait }: Time) -> bool {
-        let patience = match self.lasts(now) {
-            true if self.is_surging(now) => PATIENCE_IN_SURGE,
-            true => PATIENCE_IN_DEBT,
-            false => PATIENCE,
+    /// A debt does not hurry a command that `is_spared`.
+    pub(super) fn is_stale(&self, since: Uptime, is_spared: bool, time: Time) -> bool {
+        let percent = match self.lasts(time.now) && !is_spared {
+            true if self.is_surging(time.now) => PATIENCE_IN_SURGE_PERCENT,
+            true => PATIENCE_IN_DEBT_PERCENT,
+            false => PATIENCE_PERCENT,
         };
-        now >= since + patience.min(long_wait / PATIENCE_PART)
+        time.now >= since + time.percent(percent).min(time.long_wait / PATIENCE_PART)
     }
 
     pub fn note_new_passed(&mut self) {
         self.passes = (self.passes + 1).min(MOST_PASSES);
     }
 
-    /// Only a command that is expected back adds to the debt.
-    pub(super) fn refuse(&mut self, now: Uptime, patience: Patience) -> Error {
+    /// Only a command that is expected back adds to the debt. So many shards have one.
+    pub(super) fn refuse(&mut self, now: Uptime, patience: Patience, debtors: u32) -> Error {
         let is_surge = match patience {
             Patience::Since(_) => {
                 self.passes = self.passes.saturating_sub(PASSES_A_REFUSAL);
@@ -131,7 +115,7 @@ impl Debt {
             self.note_surge(now);
         }
         let longest = REFUSALS[REFUSALS.len() - 1].0;
-        let turn = (self.booked_until.max(now) + RETURNS_APART).min(now + longest);
+        let turn = (self.booked_until.max(now) + RETURNS_APART * debtors.max(1)).min(now + longest);
         let fitting = REFUSALS.iter().rfind(|(least, _)| now + *least <= turn);
         let &(least, text) = fitting.unwrap_or(&REFUSALS[0]);
         if !matches!(patience, Patience::Full) {

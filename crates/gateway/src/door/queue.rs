@@ -1,24 +1,34 @@
 //! The door's rules, without its clock and its task.
+//!
+//! Invariant: a command waits or is refused only if its own shard lacks the room for it, or if its
+//! connection has had its share of the thread. How long it may wait goes by that shard's debt
+//! alone.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use foldhash::HashMap;
-use onetrip_driver::{Need, Uptime, UserId};
+use onetrip_driver::{Demand, Need, Uptime};
 use onetrip_protocol::credits::Slack;
+use onetrip_protocol::ids::ShardId;
 use tokio::sync::oneshot;
 
 use super::debt::Debt;
-use super::{Ask, Patience, Rank, Rooms, Time, Verdict};
+use super::line::Line;
+use super::spell::Spell;
+use super::{Ask, Patience, Rooms, TURN_COMMANDS, Time, Verdict};
 
-/// So many are called before the room that they have taken is looked at.
-pub const CALLED_AT_ONCE: usize = 16;
+/// All waiters are looked at only this often.
+const SWEEP_EVERY: Duration = Duration::from_millis(10);
 /// So many late waiters are a crowd. Fewer may be loads that send tokens, which should only wait.
 pub const CROWD: usize = 32;
-/// In a surge, so many of a user's connections wait for a shard, and the others are refused at
-/// once. They would only hold up their commands for other shards. That a few may wait gives a light
-/// connection its turn beside one that floods.
-pub const WAITERS_IN_SURGE: u32 = 4;
+/// In a surge, so many of a user's connections wait for a shard, and further heavy ones are refused
+/// at once. They would only hold up their commands for other shards.
+pub const WAITERS_IN_SURGE: usize = 4;
+/// A connection is light if it has this part of the weight of those with new commands for its
+/// shard. It is then not what is too much, so a debt does not hurry it.
+const LIGHT_PART: f32 = 0.125;
+/// Their weight is a mean over about so many commands.
+const WEIGHED_COMMANDS: f32 = 64.0;
 /// Each command that passes allows one such refusal, up to this. If most are refused there is
 /// little to hold up, and it is far cheaper to refuse a waiting connection's commands together.
 const MOST_PROMPT_REFUSALS: u32 = 512;
@@ -36,31 +46,32 @@ const MOST_TURNS: u32 = 16;
 pub const GATHER_FOR: Duration = Duration::from_millis(100);
 
 pub struct Queue {
-    /// By rank. To drop the sender is to call.
-    waiters: VecDeque<(Rank, Ask, oneshot::Sender<()>)>,
+    shards: Vec<Shard>,
+    /// Those whose lines are not empty, and some that have just become so.
+    busy: Vec<ShardId>,
     /// The connections whose repeats gather, and until when. See [`GATHER_FOR`].
     gathering: VecDeque<(Uptime, oneshot::Sender<()>)>,
-    /// The highest that has been called for a place.
-    called_rank: Rank,
-    users: HashMap<UserId, User>,
-    shards: Vec<Shard>,
-    /// See [`FAVOUR_COST`].
-    favours: usize,
     /// See [`MOST_PROMPT_REFUSALS`].
     prompt_refusals: u32,
-    pub debt: Debt,
+    pub next_sweep: Uptime,
+    crowd: Spell,
+    /// When the last debt ends.
+    debts_end: Uptime,
+    /// How many shards have one, and until when that count will do.
+    debtors: (u32, Uptime),
 }
 
-#[derive(Default)]
-struct User {
-    last_rank: Rank,
-    waiters: u32,
-}
-
-#[derive(Clone, Default)]
 struct Shard {
-    /// By their [`Need`].
-    waiters: [u32; 3],
+    line: Line,
+    is_busy: bool,
+    /// How many of its waiters are late. It is zero between sweeps.
+    late: usize,
+    shortage: Spell,
+    debt: Debt,
+    /// See [`LIGHT_PART`].
+    usual_weight: f32,
+    /// See [`FAVOUR_COST`].
+    favours: usize,
     /// See [`REFUSALS_A_TURN`].
     refusals: u32,
     passes: u32,
@@ -69,82 +80,27 @@ struct Shard {
 }
 
 impl Shard {
-    fn take_turn(&mut self) -> bool {
-        let has_turn = self.refusals >= REFUSALS_A_TURN && self.passes > 0;
-        if has_turn {
-            (self.refusals, self.passes) = (self.refusals - REFUSALS_A_TURN, self.passes - 1);
-        }
-        has_turn
-    }
-}
-
-impl Queue {
-    pub fn new(shards: u16, now: Uptime) -> Queue {
-        Queue {
-            waiters: VecDeque::new(),
-            gathering: VecDeque::new(),
-            called_rank: 0,
-            users: HashMap::default(),
-            shards: vec![Shard::default(); shards.into()],
-            favours: 0,
-            prompt_refusals: 0,
-            debt: Debt::new(now),
+    fn new(now: Uptime) -> Shard {
+        let (debt, usual_weight) = (Debt::new(now), 1.0);
+        let (line, is_busy, late, shortage, favours, refusals, passes, slack) = Default::default();
+        Shard {
+            line,
+            is_busy,
+            late,
+            shortage,
+            debt,
+            usual_weight,
+            favours,
+            refusals,
+            passes,
+            slack,
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.waiters.is_empty() && self.gathering.is_empty()
-    }
-
-    pub(super) fn ask(&mut self, mut ask: Ask, time: Time, rooms: &impl Rooms) -> Verdict {
-        if self.should_gather(&ask, time.now) {
-            let (call, called) = oneshot::channel();
-            self.gathering.push_back((time.now + GATHER_FOR, call));
-            return Verdict::Wait(None, called);
-        }
-        let is_put_last = self.is_put_last(&ask, time.now);
-        if is_put_last {
-            ask.need = Need::Spare;
-        }
-        let is_overdue = is_overdue(&ask, &self.debt, time);
-        ask.is_prompt &= !is_overdue;
-        let may_take_spare = !is_put_last || self.has_slack(&ask, rooms);
-        let cost = cost_of_place(&ask, may_take_spare, self.favours, rooms);
-        let shard = &mut self.shards[usize::from(ask.shard)];
-        let (ahead, is_new) =
-            (shard.waiters[ask.need as usize], matches!(ask.patience, Patience::Since(_)));
-        if (ask.has_turn || ahead == 0)
-            && !(ask.is_beyond_share && is_overdue)
-            && let Some(cost) = cost
-        {
-            let earned = usize::from(ask.need != Need::Spare);
-            self.favours = (self.favours - cost + earned).min(MOST_FAVOURS * FAVOUR_COST);
-            shard.passes = (shard.passes + u32::from(is_new)).min(MOST_TURNS);
-            self.prompt_refusals = (self.prompt_refusals + 1).min(MOST_PROMPT_REFUSALS);
-            if is_new {
-                self.debt.note_new_passed();
-            }
-            return Verdict::Pass;
-        }
-        let is_one_too_many = cost.is_none()
-            && ahead >= WAITERS_IN_SURGE
-            && self.debt.is_surging(time.now)
-            && is_new
-            && !is_overdue
-            && self.prompt_refusals > 0
-            && self.users.get(&ask.user).is_some_and(|it| it.waiters >= WAITERS_IN_SURGE);
-        self.prompt_refusals -= u32::from(is_one_too_many);
-        match is_overdue || is_put_last || is_one_too_many {
-            true => self.refuse(&ask, time),
-            false => self.queue_up(ask),
-        }
-    }
-
-    fn should_gather(&self, ask: &Ask, now: Uptime) -> bool {
-        matches!(ask.patience, Patience::Repeat(since) if now < since + GATHER_FOR)
-            && ask.follows_refusal
-            && !ask.has_turn
-            && self.debt.lasts(now)
+    /// Returns when its debt ends.
+    fn note_surge(&mut self, now: Uptime) -> Uptime {
+        self.debt.note_surge(now);
+        self.debt.ends()
     }
 
     /// Whether it is a repeat that gets only spare room.
@@ -154,64 +110,189 @@ impl Queue {
             return is_repeat;
         }
         // One that has waited is still having its turn.
-        ask.rank.is_none() && !self.shards[usize::from(ask.shard)].take_turn()
+        !ask.was_called && !self.take_turn()
     }
 
-    fn has_slack(&mut self, ask: &Ask, rooms: &impl Rooms) -> bool {
-        let (sum, full) = (&mut self.shards[usize::from(ask.shard)].slack, Slack::FULL.0.into());
-        *sum = *sum % full + u32::from(rooms.slack(ask.shard).0);
-        *sum >= full
-    }
-
-    fn refuse(&mut self, ask: &Ask, time: Time) -> Verdict {
-        if matches!(ask.patience, Patience::Since(_)) {
-            let refusals = &mut self.shards[usize::from(ask.shard)].refusals;
-            *refusals = (*refusals + 1).min(MOST_TURNS * REFUSALS_A_TURN);
+    fn take_turn(&mut self) -> bool {
+        let has_turn = self.refusals >= REFUSALS_A_TURN && self.passes > 0;
+        if has_turn {
+            (self.refusals, self.passes) = (self.refusals - REFUSALS_A_TURN, self.passes - 1);
         }
-        Verdict::Refuse(self.debt.refuse(time.now, ask.patience))
+        has_turn
     }
 
-    fn queue_up(&mut self, ask: Ask) -> Verdict {
-        self.shards[usize::from(ask.shard)].waiters[ask.need as usize] += 1;
-        let (user, (call, called)) = (self.users.entry(ask.user).or_default(), oneshot::channel());
-        user.waiters += 1;
-        let rank = ask.rank.unwrap_or_else(|| {
-            user.last_rank = self.called_rank.max(user.last_rank) + 1;
-            user.last_rank
-        });
-        self.waiters.insert(self.waiters.partition_point(|it| it.0 <= rank), (rank, ask, call));
-        Verdict::Wait(Some(rank), called)
+    fn has_slack(&mut self, slack: Slack) -> bool {
+        let full = Slack::FULL.0.into();
+        self.slack = self.slack % full + u32::from(slack.0);
+        self.slack >= full
     }
 
-    /// Calls the first that have room, and all that are overdue. True if it has called any.
+    fn note_pass(&mut self, ask: &Ask, cost: usize) {
+        let earned = usize::from(ask.need != Need::Spare);
+        self.favours = (self.favours - cost + earned).min(MOST_FAVOURS * FAVOUR_COST);
+        if let Patience::Since(_) = ask.patience {
+            self.passes = (self.passes + 1).min(MOST_TURNS);
+            self.debt.note_new_passed();
+        }
+    }
+
+    /// Calls as many as there is room for. True if it has called any.
+    fn call(&mut self, rooms: &impl Rooms) -> bool {
+        let (mut called, mut has_called) = (Demand::default(), false);
+        while let Some(turn) = self.line.call_next(|ask| {
+            cost_of_place(ask, true, self.favours, rooms).is_some() && fits(ask, called, rooms)
+        }) {
+            called += turn;
+            has_called = true;
+        }
+        has_called
+    }
+
+    /// Calls those that are overdue, and counts those that are late. True if it has called any.
+    fn sweep(&mut self, time: Time) -> bool {
+        self.line.retain(|ask| {
+            self.late += usize::from(waits_since(ask).is_some_and(|it| Debt::is_late(it, time)));
+            !is_stale(ask, &self.debt, self.usual_weight, time) && time.now < ask.last_chance
+        })
+    }
+}
+
+impl Queue {
+    pub fn new(shards: u16, now: Uptime) -> Queue {
+        Queue {
+            shards: (0..shards).map(|_| Shard::new(now)).collect(),
+            busy: Vec::new(),
+            gathering: VecDeque::new(),
+            prompt_refusals: 0,
+            next_sweep: now,
+            crowd: Spell::default(),
+            debts_end: now,
+            debtors: (0, now),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.busy.is_empty() && self.gathering.is_empty()
+    }
+
+    pub fn has_debts(&self, now: Uptime) -> bool {
+        now < self.debts_end
+    }
+
+    pub fn debt(&self, shard: ShardId) -> &Debt {
+        &self.shards[usize::from(shard)].debt
+    }
+
+    pub(super) fn ask(&mut self, mut ask: Ask, time: Time, rooms: &impl Rooms) -> Verdict {
+        let (shard, now) = (&mut self.shards[usize::from(ask.shard)], time.now);
+        if let Patience::Repeat(since) = ask.patience
+            && ask.follows_refusal
+            && !ask.has_turn
+            && shard.debt.lasts(now)
+            && let gather_for = GATHER_FOR.min(Debt::late_after(time) / 2)
+            && now < since + gather_for
+        {
+            let (call, called) = oneshot::channel();
+            self.gathering.push_back((now + gather_for, call));
+            return Verdict::Gather(called);
+        }
+        if let Patience::Since(_) = ask.patience {
+            shard.usual_weight += (ask.weight as f32 - shard.usual_weight) / WEIGHED_COMMANDS;
+        }
+        let is_put_last = shard.is_put_last(&ask, now);
+        if is_put_last {
+            ask.need = Need::Spare;
+        }
+        let is_stale = is_stale(&ask, &shard.debt, shard.usual_weight, time);
+        let is_overdue = is_stale || now >= ask.last_chance;
+        ask.is_prompt &= !is_overdue && !is_put_last;
+        let may_take_spare = !is_put_last || shard.has_slack(rooms.slack(ask.shard));
+        let cost = cost_of_place(&ask, may_take_spare, shard.favours, rooms);
+        if let Some(cost) = cost
+            && !(ask.is_beyond_share && is_overdue)
+            && (ask.has_turn || fits(&ask, shard.line.ahead_of(&ask), rooms))
+        {
+            shard.note_pass(&ask, cost);
+            self.prompt_refusals = (self.prompt_refusals + 1).min(MOST_PROMPT_REFUSALS);
+            return Verdict::Pass;
+        }
+        let is_one_too_many = cost.is_none()
+            && shard.debt.is_surging(now)
+            && matches!(ask.patience, Patience::Since(_))
+            && !is_overdue
+            && ask.weight > TURN_COMMANDS
+            && self.prompt_refusals > 0
+            && shard.line.waiters_of(ask.user) >= WAITERS_IN_SURGE;
+        self.prompt_refusals -= u32::from(is_one_too_many);
+        if is_stale || is_put_last || is_one_too_many {
+            return self.refuse(ask.shard, ask.patience, now);
+        }
+        // It may have used up its time elsewhere, which says nothing of this shard.
+        if is_overdue {
+            return self.refuse(ask.shard, Patience::Full, now);
+        }
+        if !std::mem::replace(&mut shard.is_busy, true) {
+            self.busy.push(ask.shard);
+        }
+        Verdict::Wait(shard.line.join(ask))
+    }
+
+    fn refuse(&mut self, shard: ShardId, patience: Patience, now: Uptime) -> Verdict {
+        if now >= self.debtors.1 {
+            let count = self.shards.iter().filter(|it| it.debt.lasts(now)).count();
+            self.debtors = (count as u32, now + SWEEP_EVERY);
+        }
+        let shard = &mut self.shards[usize::from(shard)];
+        if let Patience::Since(_) = patience {
+            shard.refusals = (shard.refusals + 1).min(MOST_TURNS * REFUSALS_A_TURN);
+        }
+        let refusal = shard.debt.refuse(now, patience, self.debtors.0);
+        self.debts_end = self.debts_end.max(shard.debt.ends());
+        Verdict::Refuse(refusal)
+    }
+
+    /// Calls those that have room, and those that are overdue. True if it has called any.
     pub(super) fn call(&mut self, time: Time, rooms: &impl Rooms) -> bool {
         while self.gathering.pop_front_if(|(until, _)| *until <= time.now).is_some() {}
-        if self.waiters.is_empty() {
-            self.users.clear();
-        }
-        let is_late = |ask: &Ask| match ask.patience {
-            Patience::Since(since) | Patience::Repeat(since) => Debt::is_late(since, time.now),
-            Patience::Full => false,
-        };
-        let late = self.waiters.iter().filter(|it| is_late(&it.1)).take(CROWD);
-        if late.clone().count() == CROWD {
-            let excused = late.filter(|it| rooms.is_settling(it.1.shard)).count();
-            self.debt.note_crowd(time.now, excused > CROWD / 2);
-        }
-        let (before, mut left) = (self.waiters.len(), CALLED_AT_ONCE);
-        self.waiters.retain(|(rank, ask, _)| {
-            let has_place = left > 0 && cost_of_place(ask, true, self.favours, rooms).is_some();
-            if has_place {
-                (left, self.called_rank) = (left - 1, self.called_rank.max(*rank));
-            }
-            let is_called = has_place || is_overdue(ask, &self.debt, time);
-            if is_called {
-                self.shards[usize::from(ask.shard)].waiters[ask.need as usize] -= 1;
-                self.users.get_mut(&ask.user).expect("it has a waiter").waiters -= 1;
-            }
-            !is_called
+        let mut has_called = time.now >= self.next_sweep && self.sweep(time, rooms);
+        self.busy.retain(|&shard| {
+            let shard = &mut self.shards[usize::from(shard)];
+            has_called |= shard.call(rooms);
+            shard.is_busy = !shard.line.is_empty();
+            shard.is_busy
         });
-        self.waiters.len() < before
+        has_called
+    }
+
+    /// An overload of many shards leaves each only a few waiters, and seldom. So the crowd is
+    /// counted over all of them, and a shard's debt begins if it has itself been short for as long.
+    fn sweep(&mut self, time: Time, rooms: &impl Rooms) -> bool {
+        self.next_sweep = time.now + SWEEP_EVERY;
+        let (mut has_called, mut crowd, mut excused) = (false, 0, 0);
+        for &id in &self.busy {
+            let shard = &mut self.shards[usize::from(id)];
+            has_called |= shard.sweep(time);
+            // Such a crowd keeps its own shard's surge going, and says nothing of the others.
+            if shard.late >= CROWD && shard.debt.is_surging(time.now) {
+                self.debts_end = self.debts_end.max(shard.note_surge(time.now));
+                shard.late = 0;
+            }
+            crowd += shard.late;
+            excused += if rooms.is_settling(id) { shard.late } else { 0 };
+        }
+        let is_crowded = crowd >= CROWD && self.crowd.note(time, excused > crowd / 2);
+        for (id, shard) in (0..).zip(&mut self.shards) {
+            let has_late = std::mem::take(&mut shard.late) > 0;
+            let is_short = crowd >= CROWD && (has_late || rooms.is_short(id));
+            if is_short
+                && shard.shortage.note(time, rooms.is_settling(id))
+                && is_crowded
+                && has_late
+            {
+                self.debts_end = self.debts_end.max(shard.note_surge(time.now));
+            }
+        }
+        has_called
     }
 }
 
@@ -227,15 +308,25 @@ fn cost_of_place(
         return Some(0);
     }
     match ask.need {
-        Need::Spare => (favours >= FAVOUR_COST && has_room(Need::Write)).then_some(FAVOUR_COST),
+        Need::Spare if has_room(Need::Write) => (favours >= FAVOUR_COST).then_some(FAVOUR_COST),
         _ => (ask.is_prompt && rooms.has_extra_room(ask.shard, ask.stream)).then_some(0),
     }
 }
 
-fn is_overdue(ask: &Ask, debt: &Debt, time: Time) -> bool {
-    let is_stale = match ask.patience {
-        Patience::Since(since) | Patience::Repeat(since) => debt.is_stale(since, time),
-        Patience::Full => false,
-    };
-    is_stale || time.now >= ask.last_chance
+/// Whether the place that it has found is still there once those `ahead` have had theirs.
+fn fits(ask: &Ask, ahead: Demand, rooms: &impl Rooms) -> bool {
+    ahead.commands == 0 || rooms.has_more_than(ask, ahead)
+}
+
+/// Only if its client repeats.
+fn waits_since(ask: &Ask) -> Option<Uptime> {
+    match ask.patience {
+        Patience::Since(since) | Patience::Repeat(since) => Some(since),
+        Patience::Full => None,
+    }
+}
+
+fn is_stale(ask: &Ask, debt: &Debt, usual_weight: f32, time: Time) -> bool {
+    let is_spared = !ask.follows_refusal && ask.weight as f32 <= LIGHT_PART * usual_weight;
+    waits_since(ask).is_some_and(|since| debt.is_stale(since, is_spared, time))
 }

@@ -26,6 +26,14 @@ impl Rooms for (Room, Slack, IsSettling) {
         self.0 != Room::None
     }
 
+    fn has_more_than(&self, ask: &Ask, ahead: Demand) -> bool {
+        ask.shard == 1 || ahead.commands < PLACES
+    }
+
+    fn is_short(&self, shard: ShardId) -> bool {
+        shard == 0
+    }
+
     fn slack(&self, shard: ShardId) -> Slack {
         if shard == 1 { Slack::FULL } else { self.1 }
     }
@@ -37,6 +45,9 @@ impl Rooms for (Room, Slack, IsSettling) {
 
 type IsSettling = bool;
 
+/// So many commands find room in shard 0 at a time, if any do.
+const PLACES: usize = 16;
+
 struct Stage {
     queue: Queue,
     room: Cell<Room>,
@@ -47,7 +58,8 @@ struct Stage {
 
 impl Stage {
     fn new() -> Stage {
-        let time = Time { now: Uptime::now(), long_wait: Duration::from_secs(10) };
+        let timeout = Duration::from_secs(10);
+        let time = Time { now: Uptime::now(), timeout, long_wait: timeout };
         let (queue, room) = (Queue::new(2, time.now), Cell::new(Room::None));
         Stage { queue, room, slack: Slack::FULL, is_settling: false, time }
     }
@@ -68,7 +80,9 @@ impl Stage {
             patience: Patience::Since(self.time.now),
             last_chance: self.time.now + Duration::from_secs(7),
             user: UserId::NODE,
-            rank: None,
+            bytes: 500,
+            weight: 1,
+            was_called: false,
             has_turn: false,
             is_beyond_share: false,
             is_prompt: false,
@@ -89,12 +103,15 @@ impl Stage {
     }
 
     fn queue_up(&mut self, ask: Ask) -> oneshot::Receiver<()> {
-        let Verdict::Wait(_, call) = self.ask(ask) else { panic!("it does not wait") };
+        let (Verdict::Wait(call) | Verdict::Gather(call)) = self.ask(ask) else {
+            panic!("it does not wait")
+        };
         call
     }
 
     fn wait_ms(&mut self, ms: u64) {
         self.time.now = self.time.now + Duration::from_millis(ms);
+        self.queue.next_sweep = self.time.now;
         self.queue.call(self.time, &(self.room.get(), self.slack, self.is_settling));
     }
 }
@@ -106,8 +123,8 @@ fn is_called(call: &mut oneshot::Receiver<()>) -> bool {
 #[test]
 fn waiters_are_called_in_order_and_no_newcomer_passes_them_but_in_another_shard() {
     let mut stage = Stage::new();
-    let (first, mut calls) = (Ask { rank: Some(0), ..stage.write() }, Vec::new());
-    for _ in 0..CALLED_AT_ONCE {
+    let (first, mut calls) = (Ask { was_called: true, ..stage.write() }, Vec::new());
+    for _ in 0..PLACES {
         stage.wait_ms(1);
         calls.push(stage.queue_up(stage.write()));
     }
@@ -118,7 +135,7 @@ fn waiters_are_called_in_order_and_no_newcomer_passes_them_but_in_another_shard(
     assert!(stage.passes(Ask { shard: 1, ..stage.write() }));
     stage.wait_ms(1);
     let called = Vec::from_iter(calls.iter_mut().map(is_called));
-    assert_eq!(called, [&[true; CALLED_AT_ONCE][..], &[false; 2]].concat());
+    assert_eq!(called, [&[true; PLACES][..], &[false; 2]].concat());
     stage.wait_ms(1);
     assert!(stage.passes(stage.write()));
 }
@@ -134,7 +151,7 @@ fn a_user_with_few_waiters_does_not_wait_for_anothers_many() {
         stage.wait_ms(1);
         assert!(is_called(&mut call));
     }
-    assert_eq!(crowd.iter_mut().position(|call| !is_called(call)), Some(10 * (CALLED_AT_ONCE - 1)));
+    assert_eq!(crowd.iter_mut().position(|call| !is_called(call)), Some(10 * (PLACES - 1)));
 }
 
 #[test]
@@ -189,7 +206,7 @@ fn a_short_wait_begins_a_debt_only_if_a_crowd_has_it_for_long_and_longer_under_a
             }
             stage.room.set(Room::None);
         }
-        assert_eq!(stage.queue.debt.lasts(stage.time.now), is_debt);
+        assert_eq!(stage.queue.debt(0).lasts(stage.time.now), is_debt);
     }
 }
 
@@ -259,11 +276,12 @@ fn in_a_surge_repeats_have_turns_for_the_refusals_but_no_more_than_new_commands_
 #[test]
 fn a_slow_shard_holds_up_only_a_few_connections_and_no_other_shards_repeats() {
     let mut stage = Stage::in_debt();
-    let old = stage.write();
+    let old = Ask { weight: TURN_COMMANDS + 1, ..stage.write() };
     stage.wait_ms(150);
     assert!((0..100).all(|_| stage.passes(Ask { shard: 1, ..stage.write() })));
     let waiting = (0..100).filter(|_| matches!(stage.ask(old), Verdict::Wait(..))).count();
-    assert_eq!(waiting, WAITERS_IN_SURGE as usize);
+    assert_eq!(waiting, WAITERS_IN_SURGE);
+    stage.queue_up(stage.write());
     stage.queue_up(Ask { user: UserId::fresh(true), ..stage.write() });
     let refused = (0..100).filter(|_| matches!(stage.ask(old), Verdict::Refuse(_))).count();
     assert_eq!(refused, waiting, "no more are refused at once than have passed");
@@ -297,7 +315,7 @@ fn a_load_waits_through_a_debt_until_its_last_chance_and_begins_none() {
     assert!(is_called(&mut call) && stage.passes(load));
     stage.wait_ms(6_000);
     assert!(matches!(stage.ask(load), Verdict::Refuse(_)));
-    assert!(!stage.queue.debt.lasts(stage.time.now));
+    assert!(!stage.queue.debt(0).lasts(stage.time.now));
 }
 
 #[test]
@@ -322,11 +340,13 @@ fn the_odd_refusal_among_many_commands_that_pass_keeps_no_surge_going() {
             ..stage.write()
         };
         for _ in 0..100 {
-            assert!((0..passes).all(|_| stage.passes(Ask { shard: 1, ..stage.write() })));
+            stage.room.set(Room::Some);
+            assert!((0..passes).all(|_| stage.passes(stage.write())));
+            stage.room.set(Room::None);
             assert!(matches!(stage.ask(old), Verdict::Refuse(_)));
             stage.wait_ms(10);
         }
-        assert_eq!(stage.queue.debt.is_surging(stage.time.now), is_surging);
+        assert_eq!(stage.queue.debt(0).is_surging(stage.time.now), is_surging);
     }
 }
 
@@ -350,7 +370,7 @@ fn input_has_waited_since_it_was_first_seen() {
     let (start, mut backlog) = (Uptime::now(), Backlog::default());
     let at = |ms| start + Duration::from_millis(ms);
     for (ms, arrived_bytes) in [(0, 100), (10, 150), (500, 300)] {
-        backlog.note(at(ms), || arrived_bytes);
+        backlog.note(at(ms), Duration::from_secs(10), || arrived_bytes);
     }
     assert_eq!([100, 101, 301].map(|end| backlog.since(end)), [Some(at(0)), Some(at(500)), None]);
 }

@@ -75,7 +75,7 @@ impl Session {
 
     /// Whether its commands wait for as long as they can.
     pub(super) fn is_patient(&self) -> bool {
-        !self.repeats() || self.bulk.has_burst && !self.doorway.door.is_in_debt()
+        !self.repeats() || self.bulk.has_burst && !self.doorway.is_in_debt(self.now)
     }
 
     /// Call as a turn begins, with all that the connection has received.
@@ -167,7 +167,7 @@ impl Session {
 
     /// Call when a turn has ended for lack of input.
     pub fn note_break(&mut self) {
-        self.doorway.end_turn();
+        self.doorway.visitor.end_turn();
         self.bulk.unbroken_from = self.replies.next_ticket();
         if self.replies.is_empty() {
             (self.bulk.last_chain, self.bulk.chain_weight) = (None, None);

@@ -4,38 +4,33 @@
 //! batch can be refused only at its first command on data, and is then refused whole.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use onetrip_commands::{Once, Op, Reply};
-use onetrip_driver::{Error, Need, Uptime};
+use onetrip_driver::{COMMAND_OVERHEAD_BYTES, Error, Need, Uptime};
+use onetrip_protocol::ids::ShardId;
 use tokio::sync::oneshot;
 
 use super::state::{Handled, Session};
-use crate::door::{Ask, Door, Patience, Rank, Verdict};
+use crate::door::{Ask, Door, Patience, Verdict, Visitor};
 
-/// A connection that is called may send so many commands before it queues again.
-const TURN_COMMANDS: usize = 16;
-/// Longer than any round trip, and shorter than the backlog that a shard's sessions hold.
-const PROMPT_WITHIN: Duration = Duration::from_millis(500);
+/// A short command takes about so much input.
+const LEAST_COMMAND_BYTES: usize = 32;
 
 pub(super) struct Doorway {
-    pub door: Arc<Door>,
+    door: Arc<Door>,
+    pub visitor: Visitor,
     /// Set while its command waits, or asks again.
     is_waiting: bool,
-    rank: Option<Rank>,
-    /// Its last command on data was refused.
-    was_refused: bool,
-    turn_left: usize,
+    /// That of its last command that has asked.
+    shard: ShardId,
     /// The command that is being handled has waited in its socket at least since then.
     waiting_since: Option<Uptime>,
+    /// How much input has been read beyond that command.
+    behind_bytes: usize,
     is_beyond_share: bool,
     /// A batch has had to wait after its beginning, and none has begun since. The next may find
     /// room only for its own beginning, so it is beyond the connection's share.
     has_overdrawn: bool,
-    /// The ticket of a command that is being timed, and when it passed.
-    timed: Option<(u64, Uptime)>,
-    /// The last of those was answered in [`PROMPT_WITHIN`].
-    was_prompt: bool,
     /// To drop it is to have the command that waits ask again.
     interruption: Option<oneshot::Sender<()>>,
 }
@@ -44,21 +39,19 @@ impl Doorway {
     pub fn new(door: Arc<Door>) -> Doorway {
         Doorway {
             door,
-            has_overdrawn: false,
-            timed: None,
-            was_prompt: false,
-            interruption: None,
+            visitor: Visitor::default(),
             is_waiting: false,
-            rank: None,
-            was_refused: false,
-            turn_left: 0,
+            shard: 0,
             waiting_since: None,
+            behind_bytes: 0,
             is_beyond_share: false,
+            has_overdrawn: false,
+            interruption: None,
         }
     }
 
-    pub fn end_turn(&mut self) {
-        self.turn_left = 0;
+    pub fn is_in_debt(&self, now: Uptime) -> bool {
+        self.door.is_in_debt(self.shard, now)
     }
 }
 
@@ -73,16 +66,17 @@ pub(super) enum Entry {
 
 impl Session {
     /// Says what is known of the next command's wait. See [`Ask::is_beyond_share`].
-    pub fn set_wait(&mut self, since: Option<Uptime>, is_beyond_share: bool) {
+    pub fn set_wait(&mut self, since: Option<Uptime>, behind_bytes: usize, is_beyond_share: bool) {
         (self.doorway.waiting_since, self.doorway.is_beyond_share) = (since, is_beyond_share);
-        (self.doorway.is_waiting, self.doorway.rank) = (false, None);
+        (self.doorway.is_waiting, self.doorway.visitor.was_in_line) = (false, false);
+        self.doorway.behind_bytes = behind_bytes;
     }
 
     pub fn is_at_door(&self) -> bool {
         self.doorway.is_waiting && self.suspended.as_ref().is_some_and(|it| !it.behind_earlier)
     }
 
-    /// Its input has ended behind a command at the door. A loader still wants its replies.
+    /// Its client has hung up behind a command at the door. A loader still wants its replies.
     pub fn note_hang_up(&mut self) {
         if !self.is_bulk_load() && self.deadlines.note_hang_up() {
             self.doorway.interruption = None;
@@ -91,27 +85,18 @@ impl Session {
 
     /// Whether its last command on data was refused for load.
     pub fn was_refused(&self) -> bool {
-        self.doorway.was_refused
+        self.doorway.visitor.was_refused
     }
 
     /// Call when replies have been written.
     pub fn time_replies(&mut self) {
-        let first = self.replies.first_ticket();
-        if let Some((_, at)) = self.doorway.timed.take_if(|(ticket, _)| *ticket < first) {
-            self.doorway.was_prompt = self.now < at + PROMPT_WITHIN;
-        }
+        self.doorway.visitor.note_answered(self.replies.first_ticket(), self.now);
     }
 
-    /// See [`Ask::is_prompt`].
-    fn is_prompt(&self) -> bool {
-        let Doorway { timed, was_prompt, .. } = self.doorway;
-        self.replies.is_empty()
-            || was_prompt && timed.is_none_or(|(_, at)| self.now < at + PROMPT_WITHIN)
-    }
-
-    /// Whether a command that has waited since then would be refused, unless it had room.
+    /// Whether a command that has waited since then would be refused, unless it had room. It is
+    /// taken to be for the same shard as the last.
     pub fn is_stale(&self, since: Uptime) -> bool {
-        !self.is_patient() && self.doorway.door.is_stale(since, self.now)
+        !self.is_patient() && self.doorway.door.is_stale(self.doorway.shard, since, self.now)
     }
 
     /// `None` if these may be sent now. Otherwise give the call to [`Session::ask_again`].
@@ -120,25 +105,22 @@ impl Session {
         ops: &[Op],
         once: Option<&Once>,
     ) -> Result<Option<oneshot::Receiver<()>>, Reply> {
-        let (rank, token) = (self.doorway.rank.take(), once.map(|once| &once.token[..]));
+        let token = once.map(|once| &once.token[..]);
         if let Some(Entry::Refused(refusal)) = self.batch.as_ref().map(|batch| &batch.entry) {
             return Err(refusal.clone().into());
         }
         let is_open = self.doorway.door.is_open() && !self.doorway.is_beyond_share;
-        let ask = (!is_open).then(|| self.ask_of(ops, token, rank)).flatten();
+        let ask = (!is_open).then(|| self.ask_of(ops, token)).flatten();
         let verdict = ask.map_or(Verdict::Pass, |ask| self.doorway.door.ask(ask, self.now));
-        self.doorway.is_waiting = matches!(verdict, Verdict::Wait(..));
+        self.doorway.is_waiting = matches!(verdict, Verdict::Wait(_) | Verdict::Gather(_));
+        self.doorway.visitor.note(&verdict, self.replies.next_ticket(), self.now);
         match verdict {
             Verdict::Pass => {
-                self.doorway.was_refused = false;
-                self.doorway.timed.get_or_insert((self.replies.next_ticket(), self.now));
-                self.doorway.turn_left = self.doorway.turn_left.saturating_sub(1);
                 self.doorway.has_overdrawn &= self.has_batch_begun();
                 self.batch.iter_mut().for_each(|batch| batch.entry = Entry::Passed);
                 Ok(None)
             }
-            Verdict::Wait(rank, call) => {
-                self.doorway.rank = rank;
+            Verdict::Wait(call) | Verdict::Gather(call) => {
                 self.doorway.has_overdrawn |= self.has_batch_begun();
                 Ok(Some(call))
             }
@@ -149,7 +131,6 @@ impl Session {
                     self.now,
                     self.shared.client.request_timeout(),
                 );
-                self.doorway.was_refused = true;
                 match &mut self.batch {
                     Some(batch) => batch.entry = Entry::Refused(refusal.clone()),
                     None => token.iter().for_each(|token| self.shared.refused_tokens.note(token)),
@@ -168,17 +149,21 @@ impl Session {
         let (interruption, interrupted) = oneshot::channel();
         self.doorway.interruption = Some(interruption);
         let wait = async {
-            tokio::select! { biased; _ = call => {} _ = interrupted => {} }
+            tokio::select! { biased; _ = call => true, _ = interrupted => false }
         };
-        self.after(wait, |session, ()| {
+        self.after(wait, |session, is_called| {
             session.has_lease &= session.has_right_at(session.now);
-            (session.doorway.turn_left, session.doorway.is_beyond_share) = (TURN_COMMANDS, false);
+            session.doorway.is_beyond_share = false;
+            match is_called {
+                true => session.doorway.visitor.begin_turn(),
+                false => session.doorway.visitor.was_in_line = false,
+            }
             then(session)
         })
     }
 
     /// `None` if they need no leader, or are about to be refused for another reason.
-    fn ask_of(&mut self, ops: &[Op], token: Option<&[u8]>, rank: Option<Rank>) -> Option<Ask> {
+    fn ask_of(&mut self, ops: &[Op], token: Option<&[u8]>) -> Option<Ask> {
         let key = ops.iter().filter(|op| !op.publishes()).flat_map(Op::keys).next()?;
         let writes = ops.iter().any(Op::writes);
         let is_doomed = !self.has_lease
@@ -189,8 +174,11 @@ impl Session {
         }
         self.note_repeats(token.is_some());
         let (shard, stream) = (self.intake.shard_of(key), self.stream());
-        let is_local = !writes && self.intake.are_reads_free(shard);
-        self.look_for_bulk_load(|it| !is_local && !it.intake.has_room(shard, stream, Need::Spare));
+        self.doorway.shard = shard;
+        let is_local = !writes && self.intake.rooms().are_reads_free(shard);
+        self.look_for_bulk_load(|it| {
+            !is_local && !it.intake.rooms().has_room(shard, stream, Need::Spare)
+        });
         let has_begun = self.has_batch_begun();
         let need = match writes {
             _ if self.is_bulk_load() && !self.repeats() && !is_local => Need::Spare,
@@ -205,23 +193,22 @@ impl Session {
             true => Patience::Since(since),
             false => Patience::Full,
         };
-        let has_turn = self.doorway.turn_left > 0 || has_begun;
-        let user = self.user();
-        let is_beyond_share =
-            self.doorway.is_beyond_share || self.doorway.has_overdrawn && !has_begun;
-        let is_prompt = self.is_prompt();
+        let Doorway { visitor, behind_bytes, is_beyond_share, has_overdrawn, .. } = &self.doorway;
+        let (bytes, under_way) = (ops.iter().map(Op::size).sum::<usize>(), self.replies.len());
         Some(Ask {
             shard,
             stream,
             need,
             patience,
             last_chance: self.last_chance(writes),
-            user,
-            rank,
-            has_turn,
-            is_beyond_share,
-            is_prompt,
-            follows_refusal: self.doorway.was_refused,
+            user: self.user(),
+            bytes: bytes + COMMAND_OVERHEAD_BYTES,
+            weight: 1 + behind_bytes / (bytes + LEAST_COMMAND_BYTES) + under_way,
+            was_called: visitor.was_in_line,
+            has_turn: visitor.has_turn() || has_begun,
+            is_beyond_share: *is_beyond_share || *has_overdrawn && !has_begun,
+            is_prompt: visitor.is_prompt(need, under_way, self.now),
+            follows_refusal: visitor.was_refused,
         })
     }
 

@@ -8,12 +8,13 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread::ScopedJoinHandle;
 use std::time::{Duration, Instant};
 
-use onetrip_lab::Fault;
 use onetrip_lab::check::health::PATIENCE;
 use onetrip_lab::resp::encode;
+use onetrip_lab::{Fault, UpOptions};
 use onetrip_protocol::client::TOO_MANY_LONG_READS;
 use onetrip_protocol::deadline;
 use onetrip_resp::split_retry_after;
+use onetrip_transport::PasswordHash;
 
 use crate::Cluster;
 use crate::stalls::{
@@ -452,46 +453,70 @@ fn pipelines_of_slow_scripts_are_answered_in_full_and_what_is_refused_changes_no
         let senders = Vec::from_iter((0..40).map(|number| scope.spawn(move || send(number))));
         Vec::from_iter(senders.into_iter().map(|it| it.join().unwrap()))
     });
-    assert_all_agree(&tallies, address);
+    assert_all_agree(&tallies, || Wire::open(address));
 }
 
-fn assert_all_agree(tallies: &[Tally], address: &str) {
+fn assert_all_agree(tallies: &[Tally], open: impl Fn() -> Wire + Sync) {
+    let open = &open;
     std::thread::scope(|scope| {
         for (number, tally) in tallies.iter().enumerate() {
-            scope.spawn(move || tally.assert_agrees_with(&mut Wire::open(address), number));
+            scope.spawn(move || tally.assert_agrees_with(&mut open(), number));
         }
     });
 }
 
 /// Each of the pipelines is more than its socket holds, and together they would take hours. What
 /// has waited at its sender has a timeout of its own, so how soon they end is the machine's speed.
+/// Another user's short pipelines must be served too.
 #[test]
 fn hundreds_of_costly_pipelines_end_and_their_users_light_connection_is_served() {
-    let cluster = Cluster::start("three-regions", |options| options.set("shards", 1));
+    let hash = String::from(PasswordHash::of(b"buys"));
+    let users = format!("[{{ name = 'shop', access = 'read-write', password_hash = '{hash}' }}]");
+    let cluster = Cluster::start("three-regions", |options| UpOptions {
+        password: Some("secret".into()),
+        ..options.set("shards", 1).set("users", users)
+    });
     let address = &cluster.node(1).resp;
-    let mut light = Wire::open(address);
+    let [mut light, mut other_user] = [(); 2].map(|()| Wire::open(address));
+    assert_eq!(light.insist(&["AUTH", "secret"]), "+OK");
     light.insist(&["SET", "a", "1"]);
+    assert_eq!(other_user.insist(&["AUTH", "shop", "buys"]), "+OK");
+    let mut refusals = Vec::new();
     let load = || {
         std::thread::scope(|scope| {
             let heavy = Vec::from_iter((0..300).map(|number| {
                 let tcp = TcpStream::connect(address).unwrap();
                 tcp.set_read_timeout(Some(PATIENCE)).unwrap();
                 let mut replies = BufReader::new(tcp.try_clone().unwrap());
-                scope.spawn(move || _ = (&tcp).write_all(slow_scripts(number, 2_000).as_bytes()));
-                scope.spawn(move || tally_of(&mut replies, 2_000))
+                let requests = format!("AUTH secret\r\n{}", slow_scripts(number, 2_000));
+                scope.spawn(move || _ = (&tcp).write_all(requests.as_bytes()));
+                scope.spawn(move || {
+                    assert_eq!((&mut replies).lines().next().unwrap().unwrap(), "+OK");
+                    tally_of(&mut replies, 2_000)
+                })
             }));
             for count in (1..).take_while(|_| !heavy.iter().all(|it| it.is_finished())) {
-                let reply = light.insist(&["ONCE", &count.to_string(), "INCR", "{light}"]);
-                assert_eq!(reply, format!(":{count}"));
+                let write = ["ONCE", &count.to_string(), "INCR", "{light}"];
+                let mut replies = other_user.pipeline(&["SET {shop} 1"; 8]);
+                replies.push(light.call(&write));
+                let replies = replies.into_iter().map(|reply| reply.text);
+                refusals.extend(replies.filter(|it| *it != "+OK" && *it != format!(":{count}")));
+                assert!(refusals.iter().all(|it| unless_refused(it).is_err()), "{refusals:?}");
+                assert_eq!(light.insist(&write), format!(":{count}"));
             }
             Vec::from_iter(heavy.into_iter().map(|it| it.join().unwrap()))
         })
     };
     let (tallies, stall) = with_longest_stall(load);
+    assert!(refusals.is_empty() || stall >= STALL, "light connections got {refusals:?}");
     // A node that stands still from a write's last chance to its deadline refuses it as overdue.
     let has_door_refused = tallies.iter().any(|it| it.refused_at_the_door > 0);
     assert!(has_door_refused || stall >= STALL, "all waited for their turns");
-    assert_all_agree(&tallies, address);
+    assert_all_agree(&tallies, || {
+        let mut wire = Wire::open(address);
+        wire.insist(&["AUTH", "secret"]);
+        wire
+    });
 }
 
 /// Reads so many replies, or fewer if the node hangs up on input that may be overdue.

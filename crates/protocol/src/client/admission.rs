@@ -27,6 +27,7 @@ const STALLED_TICKS: u64 = 1_500_000 / TICK_US;
 const RATE_TICKS: f32 = 8.0;
 
 #[derive(Default)]
+#[doc(hidden)]
 pub struct Admission {
     /// Pending requests with no answer from the leader. Those that wait only for the log are not
     /// among them, so a stalled log holds up only those who need it.

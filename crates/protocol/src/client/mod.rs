@@ -56,7 +56,8 @@ use onetrip_commands::transaction::Step;
 use onetrip_commands::{Command, Key};
 use smallvec::SmallVec;
 
-pub(crate) use self::admission::Admission;
+#[doc(hidden)]
+pub use self::admission::Admission;
 pub use self::age::HeardAge;
 use self::answers::Answers;
 use self::completing::Progress;

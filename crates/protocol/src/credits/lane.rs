@@ -21,7 +21,8 @@ const RATE_TICKS: f64 = 6.0;
 const DRAINS_A_SECOND: u64 = 2;
 
 #[derive(Default)]
-pub(crate) struct Lanes {
+#[doc(hidden)]
+pub struct Lanes {
     /// Any shard of this worker's. It names the lanes.
     name: ShardId,
     /// The shard whose sessions are being stepped.
@@ -35,7 +36,8 @@ pub(crate) struct Lanes {
 }
 
 #[derive(Default)]
-pub(crate) struct Lane {
+#[doc(hidden)]
+pub struct Lane {
     used: u64,
     /// The newest grant. The lane may send while it has used less than the sum of these two.
     granted: Mark,

@@ -28,11 +28,11 @@ mod tests;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::lane::Lanes;
-pub(crate) use self::pool::Pool;
 pub use self::room::Room;
-pub(crate) use self::room::{Backlog, Intake};
 pub use self::slack::Slack;
+/// The gateway's model of its door runs these too.
+#[doc(hidden)]
+pub use self::{lane::Lanes, pool::Pool, room::Backlog, room::Intake};
 use crate::ids::ShardId;
 
 /// The queue that a pool aims at while more is offered than it can run. It keeps the worker busy

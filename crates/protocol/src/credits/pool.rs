@@ -44,7 +44,8 @@ const SHORT_BEYOND: f64 = 1.2;
 /// A lane that has not asked for this long has no share.
 const FORGOTTEN_AFTER_US: u64 = 500_000;
 
-pub(crate) struct Pool {
+#[doc(hidden)]
+pub struct Pool {
     /// What it grants, and what it has lately run, in credits a second.
     rate: f64,
     run_rate: f64,

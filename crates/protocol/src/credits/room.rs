@@ -61,7 +61,8 @@ pub enum Room {
 
 /// One session's requests that the leader has yet to answer.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Backlog {
+#[doc(hidden)]
+pub struct Backlog {
     /// Not those of users who may not write, who must not hold the others up.
     pub unanswered: u64,
     /// Those of them that wait for credit.
@@ -115,7 +116,8 @@ impl Backlog {
 
 /// What one node knows of one shard's room, as its owner and as a gateway.
 #[derive(Default)]
-pub(crate) struct Intake {
+#[doc(hidden)]
+pub struct Intake {
     /// Its own sessions' room, at the last tick.
     room: Room,
     scarce_until_us: u64,
