@@ -77,9 +77,9 @@ leader begins. Each successor then handed the lead back, because the slow node w
 call itself slow. A new leader now passes that first check unasked. The price is that a leader which
 is cut off just as it begins steps down one timeout later. No promise rests on that check.
 
-**Still so:** when two nodes of five are equally slow, each is the other's measure of what is usual,
-and neither gives up the lead. That costs latency, not progress. Calling them slow regardless would
-bring back [the chase](placement.md#slow-nodes) under an overload.
+Two nodes of five that were equally slow used to keep the lead, since each was the other's measure of
+what is usual. That is [fixed for disks](bugs/O3906-smaller-faults.md). Queues are still compared with
+the peers' upper quartile, or [the chase](placement.md#slow-nodes) would be back under an overload.
 
 ## The lab's hung disk
 

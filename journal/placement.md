@@ -3,7 +3,8 @@
 Two problems, both seen on forty machines ([forty-machines.md](forty-machines.md)). One region led
 every shard unless the operator set `leader_regions`. And a leader that lost half its cores went on
 leading, so that 2.6% of all requests were refused. Both are now decided from what each node says of
-itself in its heartbeats ([health.md](health.md)).
+itself in its heartbeats ([health.md](health.md)). [slow-machines.md](slow-machines.md) has later changes to the rules for
+stops, for overflow and for handoffs.
 
 ## Spreading
 

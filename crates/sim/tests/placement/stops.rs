@@ -125,3 +125,14 @@ fn nodes_with_much_the_same_load_spread_their_shards_together() {
         assert_eq!(run(world, 20), 0);
     });
 }
+
+#[test]
+fn a_node_that_is_often_stopped_is_given_no_other_node_s_shards() {
+    at_peak(|world| {
+        (3..6).for_each(|node| world.machines[node].capacity = 0.6);
+        world.machines[6].stop_us = 30_000;
+        run(world, 3);
+        world.machines[usize::from(VICTIM)].capacity = 0.4;
+        assert_eq!((run(world, 10), led_by_region(world)[2]), (2, 0));
+    });
+}

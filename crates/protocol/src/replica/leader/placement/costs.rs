@@ -188,9 +188,9 @@ fn rank_given(
                 true => health.is_strained && !must_share || health.is_on_trial(),
                 false => is_slow_leader || up.contains(assignment.usual),
             });
-        // A lull may be all that leaves it room.
-        let is_crowded = health.load == Load::Busy
-            && health.is_strained
+        // A lull may be all that leaves it room, and a starved machine has less than it seems to.
+        let is_crowded = (health.load == Load::Busy && health.is_strained
+            || health.delays_requests())
             && assignment.is_some_and(|it| it.usual != region);
         let faults = [
             (assignment.is_some_and(|assignment| assignment.now != region), UNASSIGNED),
