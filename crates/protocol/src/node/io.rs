@@ -181,6 +181,8 @@ pub struct Sample {
     pub short_elsewhere: f32,
     /// Some of its own leaders are.
     pub is_short_here: bool,
+    /// The longest that a request has just waited for a worker, for whatever reason.
+    pub queue_us: u64,
     /// How long a synced write took.
     pub sync_us: u64,
     /// Some replica [is behind](crate::replica::Status::is_behind).

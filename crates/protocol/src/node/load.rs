@@ -26,6 +26,9 @@ const STOPPED_US: u64 = STOP_WINDOW as u64 * Sample::EVERY_US / 5;
 /// A node must be behind at this many samples in a row. Peers that fell behind with it have said so
 /// by then.
 const SAMPLES_TO_CONFIRM: u32 = 5;
+/// In place of that if a busy node lacks only quick syncs. A flush of its store can slow them for
+/// some seconds, and meanwhile its writes can complete by the followers' disks.
+const SAMPLES_TO_CONFIRM_SYNCS: u32 = 25;
 
 /// Shares of a node's capacity. Queues begin to lengthen from about half, and spreading takes a few
 /// seconds.
@@ -207,7 +210,11 @@ impl LoadTracker {
         self.watch_for_more_work(now_us, sample, peers);
         let want = self.compare_with_peers(now_us, peers);
         self.behind_for = if want.is_some() { self.behind_for.saturating_add(1) } else { 0 };
-        if let Some(want) = want.filter(|_| self.behind_for >= SAMPLES_TO_CONFIRM) {
+        let is_confirmed = |want: &Want| match want {
+            Want::Syncs if self.load > Load::Light => self.behind_for >= SAMPLES_TO_CONFIRM_SYNCS,
+            _ => self.behind_for >= SAMPLES_TO_CONFIRM,
+        };
+        if let Some(want) = want.filter(is_confirmed) {
             self.count_as_slow(now_us, want);
         }
         let is_often_stopped = self.watch_for_stops(now_us, peers);
@@ -519,7 +526,7 @@ mod tests {
     fn a_starved_leader_overflows_unless_it_copes_or_has_a_hot_key() {
         let (usual, mut node) = (Lag { stop_us: 6_000, ..Lag::default() }, Default::default());
         let starved = Sample { stop_us: 15_000, ..at_peak() };
-        let short = Sample { is_short_here: true, ..starved };
+        let short = Sample { is_short_here: true, queue_us: 100_000, ..starved };
         let hot = Sample { busy: 0.4, ..short };
         for (sample, seconds, overflows) in
             [(hot, 30, false), (starved, 30, false), (short, 2, true)]
@@ -561,7 +568,8 @@ mod tests {
         {
             let mut node = Default::default();
             assert!(!is_slow_after(20, &mut node, at_peak(), noise));
-            assert_eq!(is_slow_after(2, &mut node, fault, noise), fault.stop_us == 0);
+            let seconds = if fault.stop_us == 0 { 6 } else { 2 };
+            assert_eq!(is_slow_after(seconds, &mut node, fault, noise), fault.stop_us == 0);
             assert_eq!(node.0.slow_by_us, 50_000, "{fault:?}");
         }
     }

@@ -6,11 +6,15 @@
 //! that has room.
 
 use super::io::Sample;
+use crate::credits::TARGET_QUEUE_US;
 
-/// From this share of its capacity on, any burst leaves a queue.
-const SATURATED_FROM: f32 = 0.8;
+/// From this share of its capacity on, its queues cost about as much as a far leader would.
+const SATURATED_FROM: f32 = 0.87;
 /// It keeps as many shards as would take this share. That is full, so it takes none back.
-const RELIEVED_AT: f32 = 0.72;
+const RELIEVED_AT: f32 = 0.78;
+/// Below that, a lack of credit counts only beside a queue of this length. A lossy link or a burst
+/// can cause one too, and would follow the shards.
+const QUEUE_FROM_US: u64 = TARGET_QUEUE_US / 2;
 /// It must be pressed at so many more samples than not, which take 16 s. A surge or a bulk load
 /// that ends sooner moves nothing.
 const BEGINS_AT_SAMPLES: u32 = 80;
@@ -22,8 +26,8 @@ const SURGE_SHARDS: f32 = 1.0 / 3.0;
 /// samples as it lasted, up to this many.
 const AFTER_SURGE_SAMPLES: u32 = 50;
 /// The shards that were to leave may be too few, or have nowhere to go. So at each sample, this
-/// share of all joins them.
-const CUT_RISES_BY: f32 = 0.03;
+/// share of the others joins them.
+const CUT_RISES_BY: f32 = 0.05;
 /// A node that has overflowed takes no shard for this long, whatever room it seems to have.
 const CLOSED_US: u64 = 60_000_000;
 /// It then takes only those that it has room for, until it has had room for this long.
@@ -60,7 +64,8 @@ impl Overflow {
             false => self.surge_for.saturating_sub(1),
         };
         let busy = strain.per_share * (latest.replicas + latest.leaders) as f32;
-        let is_pressed = strain.would_gain && (latest.is_short_here || busy >= SATURATED_FROM);
+        let has_backlog = latest.is_short_here && latest.queue_us >= QUEUE_FROM_US;
+        let is_pressed = strain.would_gain && (has_backlog || busy >= SATURATED_FROM);
         let is_alone = latest.is_short_here && strain.has_rivals && self.surge_for == 0;
         self.pressed_for = match is_pressed {
             true => self.pressed_for + if is_alone { ALONE_WEIGHT } else { 1 },
@@ -69,10 +74,10 @@ impl Overflow {
         .min(BEGINS_AT_SAMPLES);
 
         if self.is_overflowing() {
-            self.cut += CUT_RISES_BY;
+            self.cut += (1.0 - self.cut) * CUT_RISES_BY;
         } else if self.pressed_for == BEGINS_AT_SAMPLES {
             let keeps = *self.keeps.insert(room_for(latest, strain));
-            let left = 1.0 - if self.is_closed(now_us) { self.cut.min(1.0) } else { 0.0 };
+            let left = 1.0 - if self.is_closed(now_us) { self.cut } else { 0.0 };
             self.cut = 1.0 - left * keeps as f32 / latest.leaders.max(1) as f32;
         }
         let is_over = !strain.would_gain || self.pressed_for == 0;
@@ -86,7 +91,7 @@ impl Overflow {
 
     /// See [`NodeHealth::overflow_percent`](crate::health::NodeHealth::overflow_percent).
     pub fn percent(&self) -> u8 {
-        self.keeps.map_or(0, |_| (100.0 * self.cut.min(1.0)).ceil() as u8)
+        self.keeps.map_or(0, |_| (100.0 * self.cut).ceil() as u8)
     }
 
     fn is_overflowing(&self) -> bool {
@@ -125,7 +130,7 @@ mod tests {
 
     fn short() -> Sample {
         let lacking = Sample { is_short_here: true, short_elsewhere: 0.2, ..Sample::default() };
-        Sample { replicas: 32, leaders: 16, ..lacking }
+        Sample { replicas: 32, leaders: 16, queue_us: TARGET_QUEUE_US, ..lacking }
     }
 
     fn strain(busy: f32) -> Strain {
@@ -147,12 +152,13 @@ mod tests {
             Sample { short_elsewhere: 0.5, ..short() },
             Sample { is_short_here: false, ..short() },
         );
-        assert_eq!(onset(|_| short(), strain(0.75)), Some((10, 14)));
+        assert_eq!(onset(|_| short(), strain(0.8)), Some((10, 14)));
+        assert_eq!(onset(|_| Sample { queue_us: 20_000, ..short() }, strain(0.8)), None);
         assert_eq!(onset(|_| short(), strain(1.0)), Some((10, 8)));
         assert_eq!(onset(|_| surge, strain(1.0)), Some((80, 8)));
         assert_eq!(onset(|_| short(), Strain { has_rivals: false, ..strain(1.0) }), Some((80, 8)));
-        assert_eq!(onset(|_| coping, strain(0.81)), Some((80, 10)));
-        assert_eq!(onset(|_| coping, strain(0.79)), None);
+        assert_eq!(onset(|_| coping, strain(0.88)), Some((80, 10)));
+        assert_eq!(onset(|_| coping, strain(0.86)), None);
         assert_eq!(onset(|_| short(), Strain { would_gain: false, ..strain(1.0) }), None);
     }
 

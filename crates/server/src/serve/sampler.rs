@@ -89,6 +89,7 @@ impl Sampler {
             .unwrap_or(self.sync);
         let ran = after.requests.0.saturating_sub(before.requests.0);
         let cold = after.requests.1.saturating_sub(before.requests.1);
+        let stats = server.shards.stats();
         Sample {
             busy: of_machine.max(of_workers) as f32,
             replicas: replicas.len(),
@@ -99,7 +100,8 @@ impl Sampler {
             across_shards: after.across_shards.saturating_sub(before.across_shards),
             cold_share: cold as f32 / ran.max(1) as f32,
             short_elsewhere: after.short_elsewhere,
-            is_short_here: server.shards.stats().is_short_of_credit,
+            is_short_here: stats.is_short_of_credit,
+            queue_us: stats.queue_delay_us,
             sync_us: self.sync.as_micros() as u64,
             is_behind: replicas.iter().any(|replica| replica.status.is_behind),
         }

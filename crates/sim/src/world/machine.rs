@@ -408,6 +408,7 @@ impl Machine {
             cold_share: self.cold_share,
             short_elsewhere: short_elsewhere as f32 / f32::from(env.setup.shards),
             is_short_here: short > 0,
+            queue_us: slowness.cores_us,
             sync_us: slowness.sync_us,
             is_behind: statuses.iter().any(|status| status.is_behind),
         };

@@ -8,7 +8,8 @@ fn a_swamped_leader_makes_way_however_many_followers_are_slow() {
         for node in [9, 10, 12] {
             world.slow_down(node, Slowness { sync_us: 50_000, ..Slowness::default() });
         }
-        assert_eq!(run(world, 5), 0);
+        assert_eq!(run(world, 9), 0);
+        assert_eq!(health_seen_by(world, VICTIM).condition(9), Condition::Slow);
         world.slow_down(VICTIM, Slowness { cores_us: 300_000, ..Slowness::default() });
         assert_eq!((run(world, 3), led_in(world, US_EAST)), (4, vec![0, 4, 4]));
     });
@@ -18,9 +19,9 @@ fn a_swamped_leader_makes_way_however_many_followers_are_slow() {
 fn a_slow_node_gives_no_shard_back_to_a_slower_one() {
     at_peak(|world| {
         world.slow_down(VICTIM, Slowness { sync_us: 100_000, ..Slowness::default() });
-        assert_eq!(run(world, 6), 4);
+        assert_eq!(run(world, 10), 4);
         world.slow_down(3, Slowness { sync_us: 40_000, ..Slowness::default() });
-        run(world, 6);
+        run(world, 10);
         assert_eq!(health_seen_by(world, VICTIM).condition(3), Condition::Slow);
         assert_eq!(led_in(world, US_EAST)[0], 0);
     });
@@ -37,6 +38,9 @@ fn a_slow_node_hands_its_shards_over_and_takes_them_back_one_by_one_once_it_is_w
     for slowness in faults {
         at_peak(|world| {
             world.slow_down(VICTIM, slowness);
+            if slowness.sync_us > 0 {
+                assert_eq!(run(world, 4), 0, "a flush may slow its syncs for so long");
+            }
             // The shards leave over two seconds, so that their new leaders can say when they are
             // full.
             let early = run(world, 3);
@@ -207,7 +211,7 @@ fn shedding_ms(slowness: Slowness, append_delay_us: u64) -> u64 {
     at_peak(|world| {
         world.env.network.append_delay_us = append_delay_us;
         world.slow_down(VICTIM, slowness);
-        for _ in 0..120 {
+        for _ in 0..200 {
             write_for_a_twentieth_of_a_second(world, 4 * SHARDS);
             let is_slow = health_seen_by(world, VICTIM).condition(VICTIM) == Condition::Slow;
             slow_for_ms += if is_slow && led_in(world, US_EAST)[0] > 0 { 50 } else { 0 };
@@ -294,4 +298,14 @@ fn two_equally_slow_nodes_of_five_both_give_up_their_shards() {
     assert_eq!(run(world, 10), 24);
     assert_eq!(led_by_region(world), [0, 0, 24, 0, 0]);
     assert_eq!(run(world, 30), 0);
+}
+
+#[test]
+fn a_busy_node_whose_syncs_are_slow_for_four_seconds_keeps_its_shards() {
+    at_peak(|world| {
+        world.slow_down(VICTIM, Slowness { sync_us: 150_000, ..Slowness::default() });
+        assert_eq!(run(world, 4), 0);
+        world.slow_down(VICTIM, Slowness::default());
+        assert_eq!(run(world, 20), 0);
+    });
 }

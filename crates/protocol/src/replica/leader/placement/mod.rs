@@ -317,6 +317,7 @@ fn delay(core: &Core, cx: &Context, to: Region, (up, alive): (Regions, Regions))
         && !is_usual
         && !health(core.id.region()).is_cordoned;
     let is_overflowing = costs::is_in_overflow(core, cx);
+    let copes = !health(core.id.region()).is_overworked();
     let (first, span) = match own {
         // A node is slow only after more than a second of evidence, so there is nothing to wait
         // for.
@@ -329,15 +330,11 @@ fn delay(core: &Core, cx: &Context, to: Region, (up, alive): (Regions, Regions))
         // down.
         _ if alive != up || !is_busy => (1.0, 0.0),
         // The shard has moved once already, and the room that has appeared may not last.
-        _ if is_between_stand_ins && !health(core.id.region()).is_overworked() => {
-            (OUTAGE_DELAY, COLD_NODE_SPAN)
-        }
+        _ if is_between_stand_ins && copes => (OUTAGE_DELAY, COLD_NODE_SPAN),
         _ if health(to).is_strained && !spreading::is_free_here(core, cx, up) => {
             (1.0, OVERFLOW_SPAN)
         }
-        _ if health(to).is_on_trial() && !health(core.id.region()).is_overworked() => {
-            (1.0, TRIAL_SPAN)
-        }
+        _ if health(to).is_on_trial() => (1.0, if copes { TRIAL_SPAN } else { OVERFLOW_SPAN }),
         // When a whole cluster has just started, all are recovering, and leaders must still spread
         // promptly.
         Condition::Fit if condition(to) == Condition::Recovering => (1.0, COLD_NODE_SPAN),
