@@ -41,15 +41,16 @@ moment cannot each leave the clients to the other.
 | Before | Now |
 |---|---|
 | A starved leader gave all its shards away within half a second, which filled its partners. | That rule is gone. It overflows like any other. |
-| A leader overflowed after 4 s without credit, unless many were full, and until its backlog was gone. | After 2 s, or after 16 s at over 80% or in a general overload. It works out once how many shards fit, and gives up at most half. |
+| A leader overflowed after 4 s without credit, unless many were full, and until its backlog was gone. | After 2 s with a real queue, or after 16 s at over 87% or in a general overload. It works out once how many shards fit, and gives up at most half. |
 | It waited for its log and for the best transferee. | It takes the best that can take over soon. |
 | A node that had been slow took everything back within 4 s. | It takes 30 s, and only what it has room for. |
-| A stand-in passed a shard on as soon as a nearer node had room. | That room must last a minute. No busy node is given others' shards beyond three quarters of its own. |
+| A stand-in passed a shard on as soon as a nearer node had room. | That room must last a minute. No busy node is given others' shards beyond three quarters of its own, and a starved one gets none. |
+| A second of slow syncs sent all of a busy node's shards away. | That takes five. |
 | Loss moved leaders for ten minutes, and a gap of 1.25 s in a link's heartbeats for 2 s. | Loss does not count while either end is full or lags. One gap of under 2.5 s is forgiven in each 10 s. |
 | Each node spread its shards when it first passed a third of its capacity. | Once any node is busy, all leaders that are over an eighth do. |
 
 **The price.** A leader outside the free regions adds up to 80 ms for some region, and with ordered replies one such shard shows
-in that region's p99. A cluster that stays over 80% now pays that, where it used to queue. A full node's truly lossy link is named
+in that region's p99. A cluster that stays over 87% now pays that, where it used to queue. A full node's truly lossy link is named
 but not avoided. The neighbours of a node that is gone round get a third more clients, or twice as many in a region of two.
 
 ## What a handoff costs
@@ -66,3 +67,55 @@ entry, and the transferee keeps those that come early. These are the slowest wri
 The rest is the ordered path, since the fast path is closed until the transferee's barrier is committed. To open it at once, the
 transferee would need the conflicts, moving homes, former witnesses and lock changes of the entries that it inherits. We left
 that, since each is a rule of safety. Waiting only for the handoff entry would leave 50 ms, by arithmetic.
+
+## Measured
+
+**One machine.** Fifteen nodes with 24 shards took 1,500 writes a second on ten cores, of which other work took a quarter. So
+these runs are far from the experiment's own rate, and their calm p99 is high. Old and new ran alternately, before the last
+changes to the thresholds. The figures are of the worst region in each run, in ms.
+
+| | Before | After |
+|---|---|---|
+| Calm: p99 over the floor | 157, 154, 102 | 161, 164, 138 |
+| Slow: p99 over the floor | 256, 365, 211 | 155, 168, 170 |
+| Slow: p99 over the calm run's, where the aim is 50 | 152, 211, 109 | 31, **60**, 32 |
+| Slow: handoffs | 10, 0, 0 | 0, 0, 0 |
+
+Two of the old runs moved nothing and still missed. So the gain comes from moving the clients, and not from the handoffs that are
+saved. Two earlier runs of the new rules added 14 and 146 ms. In the second, even the calm p99 was 373.
+
+**The simulator,** with 24 shards for four minutes. Every node loses up to 15% of its time, and now and then half a second. Three
+lose 30 to 50%, and which three changes each minute. These counts too are from before the last changes.
+
+| | Before | After |
+|---|---|---|
+| Moves while there is room to spare | 6 | 0 |
+| Moves near the peak, by minute | 7, 6, 14, 5 | 6, 8, 8, 8 |
+| The most that one shard moved in a minute | 4 | 1 |
+
+**Forty machines** took 600,000 writes a second, in one run of each build on the same machines. The new build also had changes
+to credits and to the gateway, so the gain is not of these rules alone.
+
+| Worst region | Before | After | After, with clients that follow the slot map |
+|---|---|---|---|
+| p50 and p99 over the floor, ms | 424, 4,048 | 138, 455 | 65, 198 |
+| Requests refused | 546,175 | 0 | 0 |
+| Handoffs, of which about 125 are the first spreading | 450 | 375 | 188 |
+
+**That build still moved too much,** and its logs said why. No forty machines have run the three corrections.
+
+- It overflowed from 80% on, and at any lack of credit. Leaders whose requests waited 5 ms went to far regions, which cost 70 ms,
+  and some returned a minute later. So the bound is 87%, and below it there must be a queue of 50 ms.
+- Three nodes had slow syncs for 2 to 4 s, when their stores flushed, and each sent all its shards away. That overloaded a partner.
+- A stand-in that was itself on trial gave shards back five in a second. That now takes at least 8 s for all.
+
+## What stands in the way
+
+- **Processor time in the busiest region.** One node of us-east had 15 to 20% idle while it led nothing, as gateway, owner and
+  witness for a third of the players. Placement has nothing more to give there.
+- **A starved node is still a named witness.** Its shards' writes sit out one stop, or take the ordered path. Only moving its
+  replicas would end that.
+- **A bulk load always saturates some leader,** and that one gives shards to far regions for a minute.
+- **A link that is down for longer still moves leaders without regard to room.** Overflow then has to put that right.
+- **A short burst still spreads the leaders, and they gather again seconds later.** Keeping them spread for two minutes would
+  delete two rules. We did not try it, since tests with real processes may wait for them to gather.
