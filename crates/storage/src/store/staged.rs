@@ -208,7 +208,7 @@ impl Staged {
         }
         change(writing)?;
         if let Some((tables, table)) = self.store.tables.as_ref().zip(writing.table.as_ref())
-            && (tables.is_due(table) || writing.batch.size_in_bytes() > tables.least_bytes())
+            && tables.is_due(table, writing.batch.size_in_bytes())
         {
             self.close_table(writing)?;
         }

@@ -28,7 +28,10 @@ const EXTENSION: &str = "staged";
 const MOST_REPLICAS: usize = 128;
 /// A crash loses the open table, and the log must still reach back to before it.
 const LONGEST_OPEN: Duration = Duration::from_secs(10);
+/// A table that is due during a merge stays open for this much longer, or until it is so many times
+/// as large. Only then does its copy stand still.
 const LONGEST_WAIT_FOR_MERGE: Duration = Duration::from_secs(10);
+const GROWTH_DURING_MERGE: u64 = 3;
 
 static FORMAT: LazyLock<Options> = LazyLock::new(|| {
     tuning::table_format(&Cache::new_lru_cache(0)).expect("the store has opened with these")
@@ -115,14 +118,21 @@ impl Tables {
         sleep(start - now);
     }
 
-    pub fn is_due(&self, table: &Table) -> bool {
-        table.writer.file_size() >= self.file_bytes || table.begun.elapsed() >= LONGEST_OPEN
+    /// Whether it is time to add a table, for which other writes of so many bytes are waiting.
+    pub fn is_due(&self, table: &Table, waiting_bytes: usize) -> bool {
+        let (times, longest) = match self.merges.0.load(Relaxed) {
+            0 => (1, LONGEST_OPEN),
+            _ => (GROWTH_DURING_MERGE, LONGEST_OPEN + LONGEST_WAIT_FOR_MERGE),
+        };
+        table.writer.file_size() >= times * self.file_bytes
+            || waiting_bytes as u64 > times * self.least_bytes() as u64
+            || table.begun.elapsed() >= longest
     }
 
     /// Makes its cells part of the store, durably. It must have one. Returns its size.
     pub fn add(&self, db: &Database, mut table: Table) -> Result<u64, StorageError> {
         table.writer.finish()?;
-        let until = Instant::now() + LONGEST_WAIT_FOR_MERGE;
+        let until = Instant::now().min(table.begun + LONGEST_OPEN) + LONGEST_WAIT_FOR_MERGE;
         while self.merges.0.load(Relaxed) > 0 && Instant::now() < until
             || db.property("rocksdb.num-files-at-level0") > tuning::MOST_NEW_FILES_WHILE_FILLING
         {
@@ -149,4 +159,17 @@ impl Drop for Table {
     fn drop(&mut self) {
         _ = fs::remove_file(&self.path);
     }
+}
+
+#[test]
+fn a_table_grows_on_while_a_merge_would_keep_it_waiting() {
+    let (dir, mut options) = (tempfile::tempdir().unwrap(), Options::default());
+    let tables = Tables::install(&mut options, dir.path(), &DiskSettings::new(8 << 20)).unwrap();
+    // However slowly this runs, the table is new.
+    let mut table = tables.begin().unwrap();
+    table.begun += Duration::from_secs(86_400);
+    let are_due = || [1, 2, 4].map(|times| tables.is_due(&table, times * tables.least_bytes()));
+    assert_eq!(are_due(), [false, true, true]);
+    tables.merges.0.store(1, Relaxed);
+    assert_eq!(are_due(), [false, false, true]);
 }
