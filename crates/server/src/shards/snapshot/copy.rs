@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::filling::Filling;
 use super::transfers::Transfers;
-use super::{CopyProgress, Offer, Opening, Part, Request, history, run_apart};
+use super::{CopyProgress, FILLING_NICER_BY, Offer, Opening, Part, Request, history, run_apart};
 use crate::shards::event::{Done, Event, StagedSnapshot};
 use crate::shards::host::Host;
 
@@ -71,7 +71,7 @@ impl Copy {
             failed: Vec::new(),
             lacks_room: false,
         };
-        run_apart("snapshot-fill", receiver.run())?;
+        run_apart("snapshot-fill", FILLING_NICER_BY, receiver.run())?;
         Ok(Copy { progress, mandate })
     }
 

@@ -43,8 +43,10 @@ use super::host::Host;
 /// The first name among users' keys, and the first after them. All that grows with the data is from
 /// the former on, and is copied in steps.
 const KEYS: (&[u8], &[u8]) = (&[TAGS], &[TAGS + 1]);
+/// A source may lead. With this, eight copies together weigh about as much as one of its threads.
+const SENDING_NICER_BY: i32 = 10;
 /// A third of a share, as for the store's own threads.
-const NICER_BY: i32 = 5;
+const FILLING_NICER_BY: i32 = 5;
 
 /// The first message of a stream.
 #[derive(Serialize, Deserialize)]
@@ -127,17 +129,21 @@ async fn try_receive(host: Arc<Host>, from: NodeId, mut stream: Stream) -> Resul
         }
         Opening::Request(request) => {
             ensure!(request.to.node() == from, "it was asked for in another node's name");
-            run_apart("snapshot-send", source::serve(host, request, stream))
+            run_apart("snapshot-send", SENDING_NICER_BY, source::serve(host, request, stream))
         }
     }
 }
 
 /// Gives `work` a thread of its own, on which it may block, and which gives way to clients' work.
-fn run_apart(name: &str, work: impl Future<Output = ()> + Send + 'static) -> Result<()> {
+fn run_apart(
+    name: &str,
+    nicer_by: i32,
+    work: impl Future<Output = ()> + Send + 'static,
+) -> Result<()> {
     let runtime = tokio::runtime::Handle::current();
     std::thread::Builder::new().name(name.into()).spawn(move || {
         onetrip_pacing::run_on_any_core();
-        onetrip_pacing::lower_priority(NICER_BY);
+        onetrip_pacing::lower_priority(nicer_by);
         runtime.block_on(work);
     })?;
     Ok(())
