@@ -52,3 +52,13 @@ forces that interleaving, by stopping the writer at each of its readings of the 
 Under a kill every 10 s, a name once stayed 3 s too long. A round was saved as done while its work on the log and on
 blob files was still to come, so a kill could lose it. A node that starts within ten minutes of a round now repeats that work.
 We have not repeated the run.
+
+## All nodes at once
+
+A review pointed out that rounds counted from a node's first start, so nodes that were started together all rewrote their files at
+the same time, and no quorum could leave the slow one out. Each round now comes up to a tenth early, by the node's seed, so the nodes drift
+apart (`nodes_that_start_together_have_their_rounds_apart_and_none_late`). That costs up to one more round in `erase_within_s`.
+
+We could not show the harm. With a round every 8 s on stores of 1.2 GB, three nodes took two and a half times the processor time, and
+the slowest write of each second was 110 to 240 ms with the change and 150 to 230 without. Each is one run on a RAM disk, and rounds so short
+run into each other anyway.

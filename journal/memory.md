@@ -62,3 +62,23 @@ at a time on eight shared cores, and the overloads differed. These are the MiB o
 
 None is kept. **So blocks that wait for a shard thread to collect them are not the cause,** as we had guessed. What stays after the
 surge may be pages that a few long-lived blocks pin, such as cells that were cached meanwhile. A heap of the caches' own would test that.
+
+## An overloaded leader, by heap profiles
+
+These are the MiB of the leader in single runs, with TLS and four to ten times the usual load. None passed its budget.
+
+| | Budget | The most | `other` and `allocator` | In use, by a profile |
+|---|---|---|---|---|
+| Three regions | 1,000 | 605 | 260 | |
+| The same | 1,500 | 814 | 317 | 540 of about 770 |
+| One node, values of 12 kB, `--connections 400` | 1,000 | 822 | 476 | 393 of about 740 |
+| One node, small values, full caches, as many connections | 1,000 | 752 | 370 | 451 of about 700 |
+
+The profiles name all that is in use, and nothing in them grew without a bound.
+
+- **Most of `other` is not in use.** The allocator counts a block that another thread has freed until its owner collects it. The node
+  had 14 to 23 shard threads on six cores, most of them spare, and we suspect their heaps. The caches go by the size of the process, so
+  this costs them room.
+- **TLS holds about 50 kB for each Redis connection that has a backlog,** which was 55 to 70 MiB here. No metric or budget counts it, and only
+  `max_connections` bounds it. That is the largest holder that is still outside the budget.
+- Jobs were outside it too, and [no longer are](bugs/O3907-node-exceeds-its-budget-of-memory.md).

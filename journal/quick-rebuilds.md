@@ -74,6 +74,8 @@ cut the power during a copy, or resume one after `trust-disks` had given up comm
 
 ## On busy machines
 
+[A later pace](pace-of-copies.md) has replaced the rule of this section.
+
 In [the trial at full size](where-the-time-goes.md#the-full-size), an emptied node took in 9 MB/s. That is twice a link's
 least rate, and its shards' nearest replicas were on two nodes. Pings there varied from 7 ms at the median to 95, and any
 delay of 4 ms counted as a queue of the copy's own making.

@@ -79,3 +79,22 @@ cell as it runs and at each start, and at last searches the files for every entr
 
 Our first model took the room of a tight disk too small. The log then waited, and gave up old entries ahead of its batch, as it is meant to.
 The model now allows that state. It also expected replaced entries to be erased at once, but they stay until the log has moved past them.
+
+## What these changes cost
+
+We compared the programs from before these fixes with those after them, which also no longer divide a compaction among threads. One node with
+`memory_mb = 1000` had six crowded cores and a RAM disk, and loaded players of 50 JSON keys.
+
+| | Before | After |
+|---|---|---|
+| Loading 3.7 GB, in turns | 51 and 55 s | 55 and 56 s |
+| The largest that the store was meanwhile | 2.2 and 1.8 GB | 1.9 and 2.1 GB |
+| Loading 2.2 GB, and then µs a write at 25,000 a second | 26 s, 127 | 28 s, 135 |
+| Side by side on the same cores: loading 1.9 GB | 31 s | 34 s |
+| Compactions' processor time by the end of that load | 21.1 s | 11.5 s |
+| Compactions, applying and flushes, after 40 s more of players | 23.5, 6.7 and 6.2 s | 23.5, 6.7 and 6.2 s |
+
+So the store does the same work, but its compactions finish later. Loads were 1 to 9% slower, with the shards' threads as their limit, and we
+did not find which change that is from. On forty machines a write took 214 µs and 7,992 bytes of disk before, and 215 and 219 µs and 7,726
+and 7,979 bytes after. Nothing was taken back. One thread merges all flushed files, which should limit a load once a node has the
+cores for more than about 150 MB/s. The trial at the full size loaded 42 MB/s a node. A store that exceeds the page cache was not tried.

@@ -7,7 +7,7 @@
 //!
 //! So slow a judgement is safe because the rate also falls at once in proportion to the delay, as
 //! it would under a window of bytes in flight. A rate that is a tenth too high then makes a queue
-//! of a tenth of a round trip, and not one that grows. `journal/quick-rebuilds.md` has the figures.
+//! of a tenth of a round trip, and not one that grows. `journal/pace-of-copies.md` has the figures.
 
 use std::time::{Duration, Instant};
 
