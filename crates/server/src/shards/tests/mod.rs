@@ -93,7 +93,10 @@ fn start_empty(dir: &Path, node: NodeId, nodes: NodeId, shards: ShardId) -> Arc<
         note_places: Vec::new(),
         snapshot_bytes_per_s: 1 << 30,
     };
-    Shards::start(disk, settings, endpoint, Arc::new(|stop| panic!("{stop:?}")))
+    let shards = Shards::start(disk, settings, endpoint, Arc::new(|stop| panic!("{stop:?}")));
+    // A background thread could otherwise close the store while the process exits, which aborts.
+    std::mem::forget(shards.clone());
+    shards
 }
 
 fn create_replica(shards: &Shards, shard: ShardId, nodes: NodeId) {
