@@ -16,12 +16,12 @@ answered after 17.5 s.
 - A command that is overdue is refused unsent.
 - One that is sent after a twentieth of its timeout is given up by the gateway, a twentieth after that timeout. A write then gets `UNKNOWN`,
   which is true, since its deadline has passed. Replies leave in order, so a connection needs one timer, and only for such commands.
-- A connection at the door asks the kernel ten times in a timeout whether its client has hung up. Its command then waits for only a tenth of the
+- A connection at the door asks the kernel ten times in a timeout whether its client has hung up. Its command then waits for only 35% of the
   timeout, unless it belongs to a bulk load or has over 2 KiB of input behind it.
 
 ## The options
 
-These were weighed on paper, and only the chosen one was built.
+These were weighed on paper, unless they say otherwise.
 
 | Option | Why not |
 |---|---|
@@ -30,6 +30,7 @@ These were weighed on paper, and only the chosen one was built.
 | Count any reply as service | `PING` between reads would give each of them a timeout of its own again. |
 | Give up exactly at the timeout | A leader's `TRYAGAIN` or success is often on its way just then, and says more than `UNKNOWN`. |
 | Drop a waiting command at the end of input | TCP does not tell a close from a half close. `nc` would lose its replies, and a client that writes and closes its writes, for a wait of 2 ms. |
+| Wait a tenth of the timeout after a hang-up | This was built, and an outside test of it cut a region off for 3 s. All 16 writes of clients that had closed or half closed were refused, and none of the others. |
 | Read on without a bound, as behind a pop | What is read counts against its deadline, so a bulk load would be refused sooner. |
 
 ## What remains

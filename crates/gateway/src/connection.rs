@@ -20,7 +20,6 @@ use tokio::time::{Sleep, sleep, timeout};
 
 use crate::arrival::{Arrival, long_wait};
 use crate::budget::Permit;
-use crate::deadlines::HUNG_UP_PART;
 use crate::door::{Backlog, timeout_of};
 use crate::input::{Input, MAX_READ_BYTES, MIN_READ_BYTES};
 use crate::limiters::Limiters;
@@ -49,6 +48,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A bulk load must wait at its sender, since the time in our socket counts against its deadlines.
 const BULK_UNREAD_BYTES: usize = 64 << 10;
+/// How often a connection at the door asks whether its client has hung up.
+const LOOKS_IN_A_TIMEOUT: u32 = 10;
 const LINGER: Duration = Duration::from_secs(1);
 /// In one turn, a connection may have this many commands refused for each that it was allowed to
 /// start.
@@ -303,7 +304,7 @@ impl Connection {
     /// Call while a command is at the door. To read on would wake the connection for each packet.
     fn look_for_hang_up(&mut self, cx: &mut Context) {
         let timeout = self.shared.client.request_timeout();
-        let next = || Box::pin(sleep(timeout / HUNG_UP_PART));
+        let next = || Box::pin(sleep(timeout / LOOKS_IN_A_TIMEOUT));
         while self.next_look.get_or_insert_with(next).as_mut().poll(cx).is_ready() {
             self.next_look = None;
             // One that has sent much is more likely a loader that has no more to send.

@@ -21,8 +21,9 @@ const GRACE_PART: u32 = 20;
 /// node cannot see that, so it does not wait again until it has been refused nothing for this part
 /// of the timeout.
 const FAILED_LOAD_PART: u32 = 10;
-/// A client that has hung up is waited for this long, since it may only have no more to send.
-pub const HUNG_UP_PART: u32 = 10;
+/// A client that has hung up may only have no more to send. So its command still waits out a short
+/// fault, for this percentage of the timeout.
+const HUNG_UP_PERCENT: u32 = 35;
 
 /// A command, as far as its time goes.
 #[derive(Clone, Copy)]
@@ -71,7 +72,7 @@ impl Deadlines {
     pub fn last_chance(&self, command: Timed, now: Uptime, timeout: Duration) -> Uptime {
         match self.has_hung_up {
             _ if self.has_failed_load(now, timeout) => now,
-            true => self.since(command) + timeout / HUNG_UP_PART,
+            true => self.since(command) + timeout * HUNG_UP_PERCENT / 100,
             false => self.since(command) + (timeout - timeout / LAST_PART),
         }
     }
@@ -153,7 +154,7 @@ mod tests {
         deadlines.note_served(at(6_000));
         assert_eq!(last_chances(&deadlines), [at(7_500), at(13_500)]);
         assert!(deadlines.note_hang_up() && !deadlines.note_hang_up());
-        assert_eq!(last_chances(&deadlines), [at(1_000), at(7_000)]);
+        assert_eq!(last_chances(&deadlines), [at(3_500), at(9_500)]);
     }
 
     #[test]
