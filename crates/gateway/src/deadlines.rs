@@ -68,10 +68,12 @@ impl Deadlines {
         if writes { arrived_after } else { arrived_after.max(self.served_at) }
     }
 
-    /// Until when the command may wait at the [door](crate::door).
-    pub fn last_chance(&self, command: Timed, now: Uptime, timeout: Duration) -> Uptime {
+    /// Until when the command may wait at the [door](crate::door). One of unknown age may not.
+    pub fn last_chance(&self, command: Option<Timed>, now: Uptime, timeout: Duration) -> Uptime {
+        let Some(command) = command.filter(|_| !self.has_failed_load(now, timeout)) else {
+            return now;
+        };
         match self.has_hung_up {
-            _ if self.has_failed_load(now, timeout) => now,
             true => self.since(command) + timeout * HUNG_UP_PERCENT / 100,
             false => self.since(command) + (timeout - timeout / LAST_PART),
         }
@@ -130,7 +132,7 @@ mod tests {
         std::array::from_fn(|socketful| {
             let arrived_after = now + gap;
             let write = Timed { arrived_after, writes: true };
-            now = deadlines.last_chance(write, arrived_after, TIMEOUT);
+            now = deadlines.last_chance(Some(write), arrived_after, TIMEOUT);
             deadlines.note_refusal(is_load && socketful == 0, now, TIMEOUT);
             now - arrived_after
         })
@@ -148,9 +150,10 @@ mod tests {
     fn a_writes_wait_counts_from_its_arrival_and_a_reads_from_the_last_answer() {
         let (mut deadlines, commands, at) = start();
         let last_chances = |deadlines: &Deadlines| {
-            commands.map(|command| deadlines.last_chance(command, at(7_000), TIMEOUT))
+            commands.map(|command| deadlines.last_chance(Some(command), at(7_000), TIMEOUT))
         };
         assert_eq!(last_chances(&deadlines), [at(7_500); 2]);
+        assert_eq!(deadlines.last_chance(None, at(7_000), TIMEOUT), at(7_000));
         deadlines.note_served(at(6_000));
         assert_eq!(last_chances(&deadlines), [at(7_500), at(13_500)]);
         assert!(deadlines.note_hang_up() && !deadlines.note_hang_up());

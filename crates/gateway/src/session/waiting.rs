@@ -225,6 +225,6 @@ impl Session {
 
     fn last_chance(&self, writes: bool) -> Uptime {
         let timeout = self.shared.client.request_timeout();
-        self.timed(writes).map_or(self.now, |it| self.deadlines.last_chance(it, self.now, timeout))
+        self.deadlines.last_chance(self.timed(writes), self.now, timeout)
     }
 }

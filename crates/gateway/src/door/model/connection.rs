@@ -174,7 +174,7 @@ impl Connection {
                 true => Patience::Since(timed.arrived_after),
                 false => Patience::Full,
             },
-            last_chance: self.deadlines.last_chance(timed, time.now, time.timeout),
+            last_chance: self.deadlines.last_chance(Some(timed), time.now, time.timeout),
             user: self.user,
             bytes: onetrip_driver::COMMAND_OVERHEAD_BYTES,
             weight: at_hand + under_way,
