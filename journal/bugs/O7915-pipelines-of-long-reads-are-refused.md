@@ -10,6 +10,6 @@ write.
 **Fix.** The gateway keeps the command of every plain read, and so can always read again. The second cause had been fixed before.
 The script had 169 of 12,000 reads refused, all among a pipeline's first four, and now has none.
 
-**Test.** `dozens_of_new_connections_that_pipeline_long_reads_are_not_refused`.
+**Test.** `even_a_connections_first_read_is_sent_again_if_its_reply_finds_no_room`. A test on real nodes passed without the fix, and was dropped.
 
 **Cost.** Every read is encoded once more, into one small allocation.

@@ -575,6 +575,19 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn even_a_connections_first_read_is_sent_again_if_its_reply_finds_no_room() {
+        let (mut replies, read) = (Replies::new(IoPool::current().pick().clone()), ["GET", "k"]);
+        let (recipient, ticket) = replies.expect(Purpose::Answer, Version::Resp2, &parse(&read));
+        replies.note_read(ticket, &parse(&read));
+        let refusal = Error::TryAgain(onetrip_protocol::client::TOO_MANY_LONG_READS);
+        recipient.complete(ticket, Err(refusal));
+        collect(&mut replies);
+        replies.drop_beyond(usize::MAX, &Reply::Nil, false);
+        assert!(replies.pop().is_none());
+        assert_eq!(replies.take_dropped(usize::MAX).len(), 1);
+    }
+
+    #[tokio::test]
     async fn a_pipeline_that_has_been_answered_leaves_no_long_queue() {
         let mut replies = Replies::new(IoPool::current().pick().clone());
         (0..5000).for_each(|_| expect(&mut replies)(Err(Error::TryAgain("busy"))));

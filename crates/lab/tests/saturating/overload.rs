@@ -370,28 +370,6 @@ fn a_pipeline_of_long_reads_on_one_tag_is_not_refused() {
     }
 }
 
-/// Together their replies are many times what the log has room for, so the leader refuses some of
-/// the first that each connection sends.
-#[test]
-fn dozens_of_new_connections_that_pipeline_long_reads_are_not_refused() {
-    let cluster = Cluster::start("three-regions", |options| {
-        options.set("shards", 8).set("memory_mb", 512).set("request_timeout_ms", 300_000)
-    });
-    let (address, value) = (&cluster.node(1).resp, &"x".repeat(300_000));
-    let read = || {
-        let replies = Wire::open(address).pipeline(&["GET {big}"; 8]);
-        replies.iter().try_for_each(|reply| {
-            assert!(!reply.text.ends_with(TOO_MANY_LONG_READS));
-            assert!(unless_refused(&reply.text)?[1..] == *value);
-            Ok(())
-        })
-    };
-    assert_never_refused(
-        || Wire::open(address).insist(&["SET", "{big}", value]),
-        |_| std::thread::scope(|it| join_all(Vec::from_iter((0..60).map(|_| it.spawn(read))))),
-    );
-}
-
 /// Repeats of [`SLOW_INCR`] on the tag of that number.
 fn slow_scripts(number: usize, count: usize) -> String {
     format!("EVAL \"{SLOW_INCR}\" 1 {{{number}}}\r\n").repeat(count)
