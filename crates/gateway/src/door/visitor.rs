@@ -48,11 +48,13 @@ impl Visitor {
         self.turn_left > 0
     }
 
-    /// The commands before this ticket have been answered.
-    pub fn note_answered(&mut self, first_unanswered: u64, now: Uptime) {
+    /// The commands before this ticket have been answered. True if that has made it prompt.
+    pub fn note_answered(&mut self, first_unanswered: u64, now: Uptime) -> bool {
+        let before = self.was_prompt;
         if let Some((_, at)) = self.timed.take_if(|(ticket, _)| *ticket < first_unanswered) {
             self.was_prompt = now < at + PROMPT_WITHIN;
         }
+        self.was_prompt && !before
     }
 
     /// See [`Ask::is_prompt`](super::Ask::is_prompt).

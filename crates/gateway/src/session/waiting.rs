@@ -90,7 +90,11 @@ impl Session {
 
     /// Call when replies have been written.
     pub fn time_replies(&mut self) {
-        self.doorway.visitor.note_answered(self.replies.first_ticket(), self.now);
+        let is_news = self.doorway.visitor.note_answered(self.replies.first_ticket(), self.now);
+        // Its command may now have an extra place.
+        if is_news && self.doorway.visitor.was_in_line {
+            self.doorway.interruption = None;
+        }
     }
 
     /// Whether a command that has waited since then would be refused, unless it had room. It is
