@@ -40,7 +40,7 @@ shortage and a leader's death are left to the tests on real processes.
 | Spare one with a quarter of the mean weight, repeats included | On real nodes up to nine tenths of the new commands were spared, since repeats come in bunches. Three runs refused 9 to 24% of the requests 3 to 12 s after a surge, where the old door refused up to 2%. |
 | Expect a called connection to send only what has been read of it | A quarter of those called found the room taken, and real nodes completed a tenth less in a surge. What it has under way now counts too. |
 | Let the waits grow with the timeout, to 15 s and then to 10.5 s | A node hangs up on input that may be 30 s old, and errs early. One connection with a rising load of slow scripts met that before any refusal for load, in four attempts. |
-| Judge a waiter's promptness only as it joins the line | On real nodes, a second user's first pipeline beside 300 costly ones had seven of its eight writes refused. A connection now asks again once it has become prompt. The model does not play that. |
+| Judge a waiter's promptness only as it joins the line | On real nodes, a second user's first pipeline beside 300 costly ones had seven of its eight writes refused. A connection now asks again once it has become prompt, or has nothing under way while there are only extra places. The model does not play that. |
 | Read on behind a waiting command, to see a hang-up | It woke the connection for each packet. The kernel is now asked ten times in a timeout. |
 
 ## What still goes by timing

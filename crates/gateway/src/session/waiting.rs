@@ -27,6 +27,8 @@ pub(super) struct Doorway {
     waiting_since: Option<Uptime>,
     /// How much input has been read beyond that command.
     behind_bytes: usize,
+    /// It has asked as no load, and is not prompt only since it has commands under way.
+    awaits_drain: bool,
     is_beyond_share: bool,
     /// A batch has had to wait after its beginning, and none has begun since. The next may find
     /// room only for its own beginning, so it is beyond the connection's share.
@@ -44,6 +46,7 @@ impl Doorway {
             shard: 0,
             waiting_since: None,
             behind_bytes: 0,
+            awaits_drain: false,
             is_beyond_share: false,
             has_overdrawn: false,
             interruption: None,
@@ -92,9 +95,19 @@ impl Session {
     pub fn time_replies(&mut self) {
         let is_news = self.doorway.visitor.note_answered(self.replies.first_ticket(), self.now);
         // Its command may now have an extra place.
-        if is_news && self.doorway.visitor.was_in_line {
+        if self.doorway.visitor.was_in_line && (is_news || self.has_drained_beside_costly()) {
             self.doorway.interruption = None;
         }
+    }
+
+    /// Whether its command has been left with nothing ahead of it, and there are only extra places.
+    fn has_drained_beside_costly(&self) -> bool {
+        let (rooms, shard) = (self.intake.rooms(), self.doorway.shard);
+        self.doorway.awaits_drain
+            && self.replies.is_empty()
+            && self.stream.is_some_and(|stream| {
+                rooms.has_extra_room(shard, stream) && !rooms.has_room(shard, stream, Need::Write)
+            })
     }
 
     /// Whether a command that has waited since then would be refused, unless it had room. It is
@@ -115,6 +128,7 @@ impl Session {
         }
         let is_open = self.doorway.door.is_open() && !self.doorway.is_beyond_share;
         let ask = (!is_open).then(|| self.ask_of(ops, token)).flatten();
+        self.doorway.awaits_drain = ask.is_some_and(|it| !it.is_prompt && it.need != Need::Spare);
         let verdict = ask.map_or(Verdict::Pass, |ask| self.doorway.door.ask(ask, self.now));
         self.doorway.is_waiting = matches!(verdict, Verdict::Wait(_) | Verdict::Gather(_));
         self.doorway.visitor.note(&verdict, self.replies.next_ticket(), self.now);
