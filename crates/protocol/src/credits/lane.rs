@@ -53,8 +53,6 @@ pub struct Lane {
     round_trips_us: Option<(u64, u64)>,
     /// That of its last request.
     shard: ShardId,
-    /// When it last took over a shard whose leader had fallen silent.
-    pub succeeded_us: Option<u64>,
     /// The shards whose sessions have requests for it. Some may have none any more.
     pub waiting: Vec<ShardId>,
 }

@@ -10,7 +10,7 @@
 //!   count the lane may go. It shares out what the worker can run, by demand, and gives less when
 //!   the asks have had to wait.
 //! - [`Room`] tells the gateways how many more commands a shard's session can take, so that the
-//!   rest stay unread in their sockets.
+//!   rest stay unread in their sockets. Its `buffer` keeps one slow leader from stopping those.
 //! - [`Slack`] tells them which share of the refused commands to let in when those come back.
 //!
 //! Counts are absolute, as in QUIC's flow control, and no credit is ever given back. So none can
@@ -19,6 +19,7 @@
 //!
 //! Credits only delay messages, as any network may, so nothing that is safe rests on them.
 
+mod buffer;
 mod lane;
 mod pool;
 mod room;

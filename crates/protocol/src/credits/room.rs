@@ -1,11 +1,12 @@
 //! How many more commands a shard's sessions can take from the region's gateways.
 //!
 //! A command that a session has begun can no longer be refused, and takes memory. So the sessions
-//! hold only what the leader answers in under a second, and say at each tick how far they are from
-//! that. The rest wait in their sockets, where the gateway may yet refuse them.
+//! hold only what the leader answers in under a second, and a [`Buffer`] beyond that. They say at
+//! each tick how far they are from it. The rest wait in their sockets, where the gateway may yet refuse them.
 
 use serde::{Deserialize, Serialize};
 
+use super::buffer::Buffer;
 use super::{Lanes, Slack};
 use crate::ids::{ClientId, NodeId};
 use crate::settings::TICK_US;
@@ -14,11 +15,6 @@ use crate::settings::TICK_US;
 const UNSENT_US: u64 = 200_000;
 /// and as much unanswered as in this, which includes a round trip.
 const HELD_US: u64 = 750_000;
-/// After a silence of the leader's, both are longer by that silence, up to this. So a change of
-/// leader keeps no connection from sending to other shards.
-const LONGEST_EXCUSED_SILENCE_US: u64 = 2_000_000;
-/// That ends gradually, by this much in a tick, as spare capacity works the backlog off.
-const EXCUSE_FADES_BY_US: u64 = TICK_US / 4;
 /// What can wait is taken only while less than this much waits for credit. It is enough to last
 /// from one tick to the next.
 const SPARE_US: u64 = 60_000;
@@ -91,13 +87,19 @@ impl Backlog {
     }
 
     /// Whether requests take much longer than any round trip, and not by chance.
-    fn is_long(self) -> bool {
+    pub(super) fn is_long(self) -> bool {
         self.unanswered > self.answered_in(HELD_US * 2 / 3) + LEAST_PLACES / 2
     }
 
-    fn room(self, excused_us: u64, slack: Slack, is_settling: bool) -> Room {
+    /// Whether the last tick's room was little more than had been freed since the one before.
+    fn has_filled(self, room: Room) -> bool {
+        let freed = self.answered_in(2 * TICK_US) + LEAST_PLACES;
+        matches!(room, Room::Scarce { places, .. } if u64::from(places) <= freed)
+    }
+
+    fn room(self, buffered: u64, slack: Slack, is_settling: bool) -> Room {
         let left = |time_us: u64, taken| {
-            (self.answered_in(time_us + excused_us) + LEAST_PLACES).saturating_sub(taken)
+            (self.answered_in(time_us) + buffered + LEAST_PLACES).saturating_sub(taken)
         };
         let by_credit = left(UNSENT_US, self.unsent);
         let places = by_credit.min(left(HELD_US, self.unanswered));
@@ -121,12 +123,9 @@ pub struct Intake {
     /// Its own sessions' room, at the last tick.
     room: Room,
     scarce_until_us: u64,
-    /// See [`LONGEST_EXCUSED_SILENCE_US`].
-    excused_us: u64,
+    buffer: Buffer,
     /// The last that it knew of.
     leader: Option<NodeId>,
-    /// What is left of the excuse of that node's lane.
-    lanes_excuse_us: u64,
     slack: Slack,
     settles_at_us: u64,
     gateways: Gateways,
@@ -138,6 +137,11 @@ pub struct Intake {
 }
 
 impl Intake {
+    /// Says how long a command may take.
+    pub fn set_timeout_us(&mut self, timeout_us: u64) {
+        self.buffer.set_timeout_us(timeout_us);
+    }
+
     /// The sessions have taken a command from that gateway.
     #[inline]
     pub fn note_command(&mut self, now_us: u64, gateway: ClientId) {
@@ -160,22 +164,12 @@ impl Intake {
         std::mem::take(&mut self.is_news).then_some(self.given)
     }
 
-    /// A silent leader's successor has too many shards for some seconds, and those that it already
-    /// led are as short of credit as the new ones. So all get the longest excuse. Connections would
-    /// otherwise stop at the first of them, the pool would not see what waits in the sockets, and
-    /// the whole deficit would fall on the busiest region.
+    /// Call it before each tick, if a leader is known.
     pub fn note_leader(&mut self, now_us: u64, leader: NodeId, lanes: &mut Lanes) {
-        let lane = lanes.to(leader);
         if self.leader.replace(leader).is_some_and(|it| it != leader) {
             self.settles_at_us = now_us + SETTLES_IN_US;
-            lane.succeeded_us = (self.excused_us > 0).then_some(now_us).or(lane.succeeded_us);
         }
-        self.slack = lane.slack;
-        let left_us = |since_us| {
-            let ticks = now_us.saturating_sub(since_us) / TICK_US;
-            LONGEST_EXCUSED_SILENCE_US.saturating_sub(ticks * EXCUSE_FADES_BY_US)
-        };
-        self.lanes_excuse_us = lane.succeeded_us.map_or(0, left_us);
+        self.slack = lanes.to(leader).slack;
     }
 
     /// `backlog` is `None` if the shard is down. Other gateways than `own` are told by `tell`.
@@ -197,17 +191,11 @@ impl Intake {
         if backlog.is_some_and(|it| it.silent_us >= UNSETTLING_SILENCE_US) {
             self.settles_at_us = now_us + SETTLES_IN_US;
         }
-        // Any round trip leaves a shorter one in a session with few requests.
-        let silent_us = backlog.map_or(0, |it| it.silent_us).saturating_sub(UNSENT_US);
-        self.excused_us = self
-            .excused_us
-            .saturating_sub(EXCUSE_FADES_BY_US)
-            .max(silent_us.min(LONGEST_EXCUSED_SILENCE_US));
+        let buffered = backlog.map_or(0, |it| self.buffer.tick(it, it.has_filled(self.room)));
         self.room = match backlog {
             None => Room::Down,
             Some(backlog) if now_us < self.scarce_until_us => {
-                let is_settling = now_us < self.settles_at_us || self.lanes_excuse_us > 0;
-                backlog.room(self.excused_us.max(self.lanes_excuse_us), self.slack, is_settling)
+                backlog.room(buffered, self.slack, now_us < self.settles_at_us)
             }
             Some(_) => Room::Ample,
         };

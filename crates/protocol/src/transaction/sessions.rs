@@ -367,6 +367,7 @@ impl<T> Sessions<T> {
             backlog = backlog.and(forwarder.backlog(now));
         }
         let backlog = (!plain.is_down(now)).then_some(backlog);
+        self.intake.set_timeout_us(plain.settings_mut().give_up_after_us);
         if let Some(leader) = plain.leader() {
             self.intake.note_leader(now.mono_us, leader, &mut out.lanes);
         }

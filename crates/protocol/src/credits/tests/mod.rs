@@ -1,5 +1,7 @@
 //! Real lanes and a real pool, around a worker that runs so many requests a millisecond.
 
+mod connection;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use super::{Ask, Backlog, Grant, Intake, Lanes, Pool, Room, Slack};
@@ -243,29 +245,6 @@ fn the_share_of_lanes_that_have_died_goes_to_the_others() {
     world.senders.truncate(5);
     world.offer(3.0, 2_000);
     assert!(world.pass(3_000).run_per_ms > 0.97 * 50.0);
-}
-
-#[test]
-fn all_the_shards_of_a_silent_leaders_successor_hold_more_for_some_seconds() {
-    let (mut lanes, mut intakes) = (Lanes::default(), <[Intake; 3]>::default());
-    // The places of the first shard, and of those that nodes 1 and 2 lead throughout.
-    let mut places = |now_us, first_leader, silent_us| {
-        [(0, first_leader, silent_us), (1, 1, 0), (2, 2, 0)].map(|(shard, leader, silent_us)| {
-            let backlog =
-                Backlog { unanswered: 8, unsent: 8, rate: 1000, silent_us, is_lagging: false };
-            let intake: &mut Intake = &mut intakes[shard];
-            intake.note_leader(now_us, leader, &mut lanes);
-            intake.tick(now_us, 0, Some(backlog), |_, _| {});
-            let Some(Room::Scarce { places, .. }) = intake.take_news() else { panic!() };
-            places
-        })
-    };
-    assert_eq!(places(0, 2, 0), [200, 200, 200]);
-    assert_eq!(places(TICK_US, 0, 0), [200, 200, 200], "a handoff has no silence");
-    assert_eq!(places(1_000_000, 0, 900_000), [900, 200, 200]);
-    assert_eq!(places(2_000_000, 1, 0), [2200, 2200, 200]);
-    assert_eq!(places(6_000_000, 1, 0)[1..], [1200, 200]);
-    assert_eq!(places(10_000_000, 1, 0)[1..], [200, 200]);
 }
 
 #[test]
