@@ -69,6 +69,8 @@ pub struct Surroundings {
     pub memory: Option<crate::settings::ShardMemory>,
     /// Set if the shard may not grow, since disks that it needs are nearly full.
     pub full_disks: Option<crate::spare::Spare>,
+    /// Requests for its worker's leaders wait for credit. The worker sets this at each tick.
+    pub is_short_of_credit: bool,
 }
 
 /// The host empties this after each step, or after several steps of the same replica.

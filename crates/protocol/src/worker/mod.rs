@@ -121,6 +121,8 @@ impl<T> Worker<T> {
     /// input, so that a worker that was held up hears its leaders before it doubts them.
     pub fn tick(&mut self, host: &mut impl Host<T>) {
         self.held_scripts.tick(self.time.now.mono_us);
+        let is_short = self.is_short_of_credit();
+        self.surroundings_mut().for_each(|(_, it)| it.is_short_of_credit = is_short);
         for shard in self.replicas.shards() {
             self.replicas.prefetch_after(shard);
             self.step(host, shard, |replica, cx| replica.tick(cx));

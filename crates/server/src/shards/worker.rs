@@ -455,5 +455,6 @@ fn surroundings(cluster: &ClusterInfo, shard: ShardId) -> Surroundings {
         cache_bytes: None,
         memory: None,
         full_disks: None,
+        is_short_of_credit: false,
     }
 }

@@ -31,13 +31,16 @@ use crate::health::{Condition, Load};
 use crate::ids::{Index, Region, Regions, ReplicaId};
 use crate::replica::{Context, Core};
 
-// These four are in multiples of the setting `placement_delay_us`.
+// These are in multiples of the setting `placement_delay_us`.
 /// How long a move that is not pressing is put off while a voter is down. One that is only
 /// restarting is back by then, and has cost two handoffs fewer.
 const OUTAGE_DELAY: f64 = 60.0;
 /// The time over which a busy cluster gives shards to a recovering node or a stand-in. Its links
 /// and caches are cold, and both nodes should say what one move has done before the next.
 const COLD_NODE_SPAN: f64 = 4.0;
+/// In place of that while a dead node's successor is short of credit. It has twice its work, and
+/// each moment adds to a backlog that only spare capacity can work off.
+const ORPHANS_SPAN: f64 = 1.0;
 /// The time over which a slow node's shards leave it. It is long enough for a node that fills up
 /// with them to say so, which takes 0.4 s.
 const SHEDDING_SPAN: f64 = 2.0;
@@ -58,7 +61,7 @@ pub struct Rebalancer {
     ability: Ability,
     /// Since when another region has been a better place for the lead.
     misplaced_since_us: Option<u64>,
-    /// When this node was last not strained.
+    /// When this node was last neither strained nor short of credit.
     coped_at_us: u64,
     is_overworked: bool,
     /// The commit index at the last tick but one, and at the last.
@@ -82,7 +85,7 @@ impl Rebalancer {
         self.ability.tick(core, cx);
         let own = costs::health_of(core, cx, core.id.region());
         self.is_overworked = own.is_overworked();
-        if !own.is_strained {
+        if !(own.is_strained || cx.surroundings.is_short_of_credit) {
             self.coped_at_us = cx.now.mono_us;
         }
     }
@@ -159,7 +162,9 @@ impl Rebalancer {
         let would_strand = |region| !has_quorum(core, cx, region) && has_quorum(core, cx, here);
         ranking.retain(|&(region, _)| candidates.contains(region) && !would_strand(region));
         // Its backlog grows meanwhile, so it does not wait for the best place to catch up.
-        let is_urgent = is_swamped(core, cx) || costs::is_in_overflow(core, cx);
+        let is_urgent = is_swamped(core, cx)
+            || costs::is_in_overflow(core, cx)
+            || is_short_for_an_orphan(core, cx, up);
         let voters = &core.committed.members.voters;
         let is_at_hand = |it: Region| group.may_take_over_soon(core, voters[usize::from(it)]);
         ranking.retain(|&(region, _)| !is_urgent || region == here || is_at_hand(region));
@@ -290,6 +295,12 @@ fn is_standing_in(core: &Core, cx: &Context, up: Regions) -> bool {
         && spreading::assignment(core, cx, up).is_some_and(|it| !up.contains(it.usual))
 }
 
+/// Whether we lead in place of a voter that is not `up`, and requests wait for our credit.
+fn is_short_for_an_orphan(core: &Core, cx: &Context, up: Regions) -> bool {
+    cx.surroundings.is_short_of_credit
+        && spreading::assignment(core, cx, up).is_some_and(|it| !up.contains(it.usual))
+}
+
 /// Whether this node is slow or busy, so that the lead weighs on it.
 fn needs_relief(core: &Core, cx: &Context) -> bool {
     let own = costs::health_of(core, cx, core.id.region());
@@ -331,6 +342,7 @@ fn delay(core: &Core, cx: &Context, to: Region, (up, alive): (Regions, Regions))
         _ if alive != up || !is_busy => (1.0, 0.0),
         // The shard has moved once already, and the room that has appeared may not last.
         _ if is_between_stand_ins && copes => (OUTAGE_DELAY, COLD_NODE_SPAN),
+        _ if is_short_for_an_orphan(core, cx, up) => (0.0, ORPHANS_SPAN),
         _ if health(to).is_strained && !spreading::is_free_here(core, cx, up) => {
             (1.0, OVERFLOW_SPAN)
         }

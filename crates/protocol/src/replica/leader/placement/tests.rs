@@ -100,3 +100,24 @@ fn a_stranded_leader_resigns_though_those_that_it_cannot_hear_were_once_mute() {
     host.now = at(host.core.settings.election_timeout_us);
     assert!(host.step(|core, cx| rebalancer.must_resign(core, cx, &followers)));
 }
+
+#[test]
+fn a_dead_nodes_shards_leave_its_successor_within_a_second_only_if_that_is_short_of_credit() {
+    let (mut host, all) = (Host::new(), Regions::all(5));
+    let full = NodeHealth { load: Load::Full, ..NodeHealth::default() };
+    let health = all.iter().map(|region| (voter(region).node(), full.clone()));
+    host.surroundings.health = Arc::new(health.collect());
+    host.core.settings.leader_regions = all;
+    let up = all.without(Regions::NONE.with(1));
+    let orphans = (0..80).filter(|&it| crate::assignment::leading_region(it, all) == Some(1));
+    let longest_delay = |is_short| {
+        host.surroundings.is_short_of_credit = is_short;
+        let delays = orphans.clone().map(|shard| {
+            host.core.shard = shard;
+            host.step(|core, cx| delay(core, cx, 2, (up, up)))
+        });
+        delays.fold(0.0, f64::max)
+    };
+    let [coping, short] = [false, true].map(longest_delay);
+    assert!(coping > 3.0 && short <= 1.0, "{coping} and {short}");
+}
