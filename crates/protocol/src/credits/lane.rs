@@ -1,4 +1,9 @@
-//! The credit that one worker's sessions have with each leading node.
+//! The credit that one worker's sessions have with each worker of a leading node.
+//!
+//! Nodes of one size give a shard to the same worker, so there is usually one lane to a node. But a
+//! lane to several would let an idle one's grants flood a busy one.
+
+use std::iter::repeat;
 
 use super::{Ask, Grant, Mark, Slack};
 use crate::ids::{NodeId, ShardId};
@@ -23,21 +28,34 @@ const DRAINS_A_SECOND: u64 = 2;
 #[derive(Default)]
 #[doc(hidden)]
 pub struct Lanes {
-    /// Any shard of this worker's. It names the lanes.
-    name: ShardId,
-    /// The shard whose sessions are being stepped.
+    /// The shard whose sessions are being stepped. Of a node's lanes, each call means its lane.
     pub shard: ShardId,
     /// No window is larger. Only the simulator has a bound.
     most_window: Option<u64>,
-    by_node: Vec<Lane>,
+    by_node: Vec<Destination>,
     /// Those that have been granted credit, or may have to ask for it.
-    stirred: Vec<NodeId>,
+    stirred: Vec<(NodeId, ShardId)>,
     ticked_us: u64,
+}
+
+#[derive(Default)]
+struct Destination {
+    /// See [`Grant::workers`]. It is zero until a grant has come.
+    workers: u16,
+    lanes: Vec<Lane>,
+}
+
+impl Destination {
+    fn share_a_worker(&self, a: ShardId, b: ShardId) -> bool {
+        self.workers == 0 || a.abs_diff(b).is_multiple_of(self.workers)
+    }
 }
 
 #[derive(Default)]
 #[doc(hidden)]
 pub struct Lane {
+    /// One of its shards, and so no other lane's to that node.
+    name: ShardId,
     used: u64,
     /// The newest grant. The lane may send while it has used less than the sum of these two.
     granted: Mark,
@@ -82,24 +100,36 @@ impl Lane {
         self.used - mark.used >= self.window.div_ceil(ASKS_A_WINDOW)
     }
 
+    fn stir(&mut self, node: NodeId, stirred: &mut Vec<(NodeId, ShardId)>) {
+        if !std::mem::replace(&mut self.is_stirred, true) {
+            stirred.push((node, self.name));
+        }
+    }
+
     fn first_window(most: Option<u64>) -> u64 {
         most.map_or(FIRST_WINDOW, |most| most.min(FIRST_WINDOW))
     }
 }
 
 impl Lanes {
-    /// Call it for each of the worker's shards, before any request.
-    pub fn open(&mut self, shard: ShardId, most_window: Option<u64>) {
-        (self.name, self.most_window) = (shard, most_window);
+    /// Call it before any request.
+    pub fn open(&mut self, most_window: Option<u64>) {
+        self.most_window = most_window;
     }
 
     #[inline]
     pub fn to(&mut self, node: NodeId) -> &mut Lane {
         if usize::from(node) >= self.by_node.len() {
-            let window = Lane::first_window(self.most_window);
-            self.by_node.resize_with(usize::from(node) + 1, || Lane { window, ..Lane::default() });
+            self.by_node.resize_with(usize::from(node) + 1, Destination::default);
         }
-        &mut self.by_node[usize::from(node)]
+        let (shard, to) = (self.shard, &mut self.by_node[usize::from(node)]);
+        let found = to.lanes.iter().position(|it| to.share_a_worker(it.name, shard));
+        let place = found.unwrap_or_else(|| {
+            let window = Lane::first_window(self.most_window);
+            to.lanes.push(Lane { name: shard, shard, window, ..Lane::default() });
+            to.lanes.len() - 1
+        });
+        &mut to.lanes[place]
     }
 
     /// Uses so many credits, if any are left. A large request overdraws, or it would never go.
@@ -118,6 +148,7 @@ impl Lanes {
 
     /// The shard's sessions have requests that wait for credit with `node`.
     pub fn wait(&mut self, node: NodeId, shard: ShardId) {
+        self.shard = shard;
         let lane = self.to(node);
         // The pool should hear at once that there is demand.
         lane.is_tick_due |= lane.waiting.is_empty() && lane.asked <= lane.granted;
@@ -126,25 +157,29 @@ impl Lanes {
     }
 
     fn stir(&mut self, node: NodeId) {
-        if !std::mem::replace(&mut self.to(node).is_stirred, true) {
-            self.stirred.push(node);
-        }
+        let mut stirred = std::mem::take(&mut self.stirred);
+        self.to(node).stir(node, &mut stirred);
+        self.stirred = stirred;
     }
 
-    /// A lane whose waiting requests should be sent if it has credit, and that may then
+    /// Turns to a lane whose waiting requests should be sent if it has credit, and that may then
     /// [ask](Lanes::ask).
-    pub fn next_stirred(&self) -> Option<NodeId> {
-        self.stirred.last().copied()
+    pub fn next_stirred(&mut self) -> Option<NodeId> {
+        let &(node, name) = self.stirred.last()?;
+        self.shard = name;
+        Some(node)
     }
 
     /// Ends a turn of the [stirred](Lanes::next_stirred) lane, for which so many credits wait. It
     /// has another if some of that can go.
     pub fn ask(&mut self, now_us: u64, node: NodeId, waiting: u64) -> Option<Ask> {
-        let (name, lane) = (self.name, &mut self.by_node[usize::from(node)]);
+        let lane = self.to(node);
+        let name = lane.name;
         if waiting == 0 || !lane.has_credit() {
-            self.stirred.retain(|&it| it != node);
             lane.is_stirred = false;
+            self.stirred.retain(|&it| it != (node, name));
         }
+        let lane = self.to(node);
         if !(std::mem::take(&mut lane.is_tick_due) || lane.has_used_a_step_since(lane.asked)) {
             return None;
         }
@@ -156,6 +191,7 @@ impl Lanes {
     }
 
     pub fn handle_grant(&mut self, now_us: u64, node: NodeId, grant: Grant) {
+        self.divide(node, grant.workers);
         let (most, lane) = (self.most_window, self.to(node));
         // The second kind was meant for another lane of this client's.
         if grant.mark < lane.granted || grant.mark > lane.asked || grant.mark.used > lane.used {
@@ -170,10 +206,27 @@ impl Lanes {
         self.stir(node);
     }
 
+    /// If the node has another number of workers than was known, its other shards begin afresh.
+    fn divide(&mut self, node: NodeId, workers: u16) {
+        let shard = self.shard;
+        let Some(to) = self.by_node.get_mut(usize::from(node)) else { return };
+        if to.workers == workers {
+            return;
+        }
+        let waiting = Vec::from_iter(to.lanes.iter_mut().flat_map(|it| it.waiting.drain(..)));
+        let kept = to.lanes.iter().position(|it| to.share_a_worker(it.name, shard));
+        let kept = kept.map(|place| to.lanes.swap_remove(place));
+        let lanes = kept.map(|it| Lane { name: shard, shard, is_stirred: false, ..it });
+        *to = Destination { workers, lanes: Vec::from_iter(lanes) };
+        self.stirred.retain(|it| it.0 != node);
+        waiting.into_iter().for_each(|it| self.wait(node, it));
+        self.shard = shard;
+    }
+
     pub fn tick(&mut self, now_us: u64) {
         let elapsed_us = now_us.saturating_sub(std::mem::replace(&mut self.ticked_us, now_us));
-        for node in 0..self.by_node.len() as NodeId {
-            let lane = &mut self.by_node[usize::from(node)];
+        let by_node = (0..).zip(&mut self.by_node);
+        for (node, lane) in by_node.flat_map(|(node, to)| repeat(node).zip(&mut to.lanes)) {
             let fresh = lane.used - std::mem::replace(&mut lane.used_by_last_tick, lane.used);
             lane.rate +=
                 (fresh as f64 * 1e6 / elapsed_us.max(1_000) as f64 - lane.rate) / RATE_TICKS;
@@ -191,7 +244,7 @@ impl Lanes {
             let is_owed = fresh > 0 && lane.has_used_a_step_since(lane.granted);
             if is_owed || !lane.waiting.is_empty() {
                 lane.is_tick_due = true;
-                self.stir(node);
+                lane.stir(node, &mut self.stirred);
             }
         }
     }

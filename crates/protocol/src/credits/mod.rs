@@ -4,7 +4,7 @@
 //! orphan and taken off the fast path, and all that is more work. One that waits unsent costs
 //! nothing. So a session sends the leader nothing without credit, not even a repeat.
 //!
-//! - A `lane` is what one worker's sessions send to one leading node. It counts what it has sent,
+//! - A `lane` is what one worker's sessions send to one leading worker. It counts what it has sent,
 //!   and now and then sends an [`Ask`] with that count, which queues behind the requests.
 //! - The `pool` of the worker that takes the ask answers with a [`Grant`]: how far beyond that
 //!   count the lane may go. It shares out what the worker can run, by demand, and gives less when
@@ -83,4 +83,6 @@ pub struct Grant {
     pub waited_us: u64,
     /// The share of the repeats that the worker has time for.
     pub slack: Slack,
+    /// Two of the node's shards have the same worker if they differ by a multiple of this.
+    pub workers: u16,
 }

@@ -58,6 +58,8 @@ pub struct Pool {
     /// The last period's queue was beyond the target.
     had_queue: bool,
     steering: Steering,
+    /// See [`Grant::workers`].
+    pub workers: u16,
 }
 
 struct Period {
@@ -89,6 +91,7 @@ impl Default for Pool {
             period: Period::new(0),
             had_queue: false,
             steering: Steering::default(),
+            workers: 1,
         }
     }
 }
@@ -122,7 +125,7 @@ impl Pool {
         let seconds = ask.round_trip_us.saturating_add(TARGET_QUEUE_US) as f64 / 1e6;
         let window = share * self.rate * seconds + self.spare * share.max(1.0 / lanes);
         let (window, slack) = ((window as u64).max(LEAST_WINDOW), self.steering.slack());
-        Grant { mark: ask.mark, window, waited_us, slack }
+        Grant { mark: ask.mark, window, waited_us, slack, workers: self.workers }
     }
 
     fn end_period(&mut self, now_us: u64) {

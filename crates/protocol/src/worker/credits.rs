@@ -14,6 +14,11 @@ use crate::message::{ClientBody, PeerBody, PeerMessage, ToClient, ToReplica};
 const LONG_QUEUE_US: u64 = 1_000_000;
 
 impl<T> Worker<T> {
+    /// Says that two of the node's shards have the same worker if they differ by a multiple of this.
+    pub fn set_workers(&mut self, workers: u16) {
+        self.pool.workers = workers;
+    }
+
     /// Says how long the requests that it is given from now on have waited in the host.
     pub fn set_requests_wait_us(&mut self, waited_us: u64) {
         self.requests_wait_us = (waited_us, self.time.now.mono_us);

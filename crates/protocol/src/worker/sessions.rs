@@ -38,7 +38,7 @@ impl<T> Worker<T> {
     pub fn handle_order(&mut self, host: &mut impl Host<T>, shard: ShardId, order: Order<T>) {
         match order {
             Order::Open(mut sessions) => {
-                self.client_out.lanes.open(shard, sessions.most_credit());
+                self.client_out.lanes.open(sessions.most_credit());
                 let (waits_for, probes, watched, is_unfinished, reported, detour, joins) =
                     Default::default();
                 let client = Client {
@@ -131,6 +131,7 @@ impl<T> Worker<T> {
         }
         if let ClientBody::Credit(grant) = message.body {
             let (now_us, node) = (self.time.now.mono_us, message.from.node());
+            self.client_out.lanes.shard = shard;
             return self.client_out.lanes.handle_grant(now_us, node, grant);
         }
         let is_age = matches!(message.body, ClientBody::Age(_));

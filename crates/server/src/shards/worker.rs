@@ -70,6 +70,7 @@ impl Worker {
 
     fn with_own(host: Arc<Host>, number: usize, own: Option<(NodeId, ClientId)>) -> Worker {
         let mut machine = Machine::new(own, host.clock.time());
+        machine.set_workers(host.inboxes.len() as u16);
         machine.lend_clock(host.endpoint.client_id());
         Worker {
             machine,

@@ -160,6 +160,8 @@ impl Machine {
         }
         let mut worker = Worker::new(None, self.clock.time(Calendar::UNSET, env.now_us));
         worker.note_runs();
+        // It has only one, but the gateways must cope with any number of lanes.
+        worker.set_workers(1 + self.id % 3);
         worker.lend_clock(random[1]);
         self.process = Some(Process {
             node: Node::open(

@@ -1,6 +1,7 @@
 //! Real lanes and a real pool, around a worker that runs so many requests a millisecond.
 
 mod connection;
+mod workers;
 
 use std::collections::{BTreeMap, VecDeque};
 
