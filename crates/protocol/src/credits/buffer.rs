@@ -3,8 +3,8 @@
 //! A connection that finds no room in one shard sends nothing to the others either. If the sessions
 //! held only a little, a cluster would therefore run at the pace of whichever leader is the slowest
 //! at that moment, and the others would idle. So each shard has a buffer of some seconds. One that
-//! stays full bridges nothing, and shrinks until the excess waits at the door, which is fair and can
-//! refuse.
+//! stays full bridges nothing, and shrinks until the excess waits at the door, which is fair and
+//! can refuse.
 
 use super::Backlog;
 use crate::settings::TICK_US;

@@ -2,7 +2,8 @@
 //!
 //! A command that a session has begun can no longer be refused, and takes memory. So the sessions
 //! hold only what the leader answers in under a second, and a [`Buffer`] beyond that. They say at
-//! each tick how far they are from it. The rest wait in their sockets, where the gateway may yet refuse them.
+//! each tick how far they are from it. The rest wait in their sockets, where the gateway may yet
+//! refuse them.
 
 use serde::{Deserialize, Serialize};
 

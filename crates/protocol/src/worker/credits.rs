@@ -14,7 +14,7 @@ use crate::message::{ClientBody, PeerBody, PeerMessage, ToClient, ToReplica};
 const LONG_QUEUE_US: u64 = 1_000_000;
 
 impl<T> Worker<T> {
-    /// Says that two of the node's shards have the same worker if they differ by a multiple of this.
+    /// See [`Grant::workers`](crate::credits::Grant::workers).
     pub fn set_workers(&mut self, workers: u16) {
         self.pool.workers = workers;
     }
