@@ -1,0 +1,59 @@
+# Why one slow leader stopped a whole cluster, and where a death's seconds go
+
+## The problem
+
+On forty machines at 600,000 writes a second, p50 was 645 ms over the floor while most machines were a third idle. Credit was the
+suspect, since 10 to 20% of the shards were short of it and the leaders' queues were only 2 to 12 ms long.
+
+**It was not the pool.** In the model of `credits/tests/`, we stalled or slowed a flooded worker in eight patterns, from 40 ms in
+every 100 to 3 s at 40% in every 6. It was busy for 100% of its working time in all of them. So the rate does not ramp up too slowly,
+and we left it alone.
+
+**The wait was at the door.** The nodes' metrics show a mean of 180 to 260 ms from the door to the reply, which is about 70 ms over
+the floor. A connection stops at the first shard with no room, and sessions held only 200 ms. So every connection ran at the pace of
+whichever leader was slowest at that moment. With sixteen leaders, one nearly always is. That is a production line without buffers.
+
+## The options
+
+These are the longest waits in the socket, in seconds, of one connection that sends to sixteen leaders for 60 s. From the 15th
+second each leader is slow for a while, in turn. The load is 57% or 71% of a leader's full speed, and every leader could carry it alone.
+
+| Each leader runs at | Before | What the leader owes | A buffer, for unsent requests only | **A buffer** |
+|---|---|---|---|---|
+| 43% for 1 s in 4 | 1.1, 9.6 | 0, 0 | 0, 0 | 0, 0 |
+| 43% for 2 s in 8 | 8.0, 15.5 | 0, 0.1 | 0, 0 | 0, 0 |
+| 43% for 5 s in 32 | 10.0, 17.1 | 0.7, 5.4 | 0, 7.5 | 0, 8.7 |
+| 29% for 3 s in 16 | 20.9, 26.0 | 1.3, 4.2 | 10.0, 16.1 | 1.0, 7.3 |
+| 14% for 2 s in 16 | 21.7, 25.2 | 1.8, 10.5 | 18.2, 22.8 | 0.3, 10.4 |
+
+- **What the leader owes** let sessions hold the shortfall against the leader's usual rate. It never holds more in a surge, which is
+  elegant. But it has a second stable state: if leaders are uneven from the start, the usual rate is the throttled one. The second row
+  was then 1.8 and 5.1 s. Nor does it help a leader that is always a little short, which needs some seconds to shed shards.
+- **A long hold unless most shards are short** would need a view of the whole node, and would keep a light connection behind 2 s of
+  a flood for as long as one hot shard lasts. It was not built.
+- **A buffer** holds 2 s at the highest recent rate, and shrinks in 4 s once it is full. It needs no guess at the cause. It replaced
+  the excuse for a silent leader and that for its successor. The rows that it does not cure need more than 2 s.
+
+The price is that the first seconds of a surge wait in the sessions, oldest first, where they can no longer be refused. A light
+connection on a flooded shard waits up to 2.2 s during those seconds. After 5 s the sessions hold 200 ms, as before.
+
+## Credit from the wrong pool
+
+A lane was for a node, and a pool is for a worker. Those match only if nodes have as many workers. In the model, five senders with
+one worker each flooded one of a leader's four. The three idle pools kept the lane open, and the fourth's queue reached 13 s. A grant
+now says how many workers its node has, and there is a lane for each. The queue is then 189 ms. Nodes of one size still have one lane.
+
+## A leading node's death at 70%
+
+We logged pools, lanes and rooms four times a second on five nodes of one core, and profiled the successor.
+
+| Seconds after the death | What happens |
+|---|---|
+| 0 to 0.5 | The election. |
+| 0.5 to 1.1 | The successor recovers, and runs the advance copies and then their repeats. We estimate that waste at 60 ms. |
+| 0.5 to 5 | It leads all 32 shards and serves the dead region's clients too. It runs 19,000 of the 28,000 requests a second, with no idle time and a flat profile. The dead node's shards leave it at four or five a second. |
+| 6 to 8 | The node is back. Reading the log for it takes 19 to 26% of a leader's core, and both leaders are short again. |
+
+So nearly all of the backlog is the deficit of the third row, and credit holds nothing back. While the successor is short of credit, the
+dead node's shards now leave it within a second. Electing their stand-in at once [was worse](failures-at-peak.md#who-should-be-elected)
+on real machines, and a successor that copes still hands them over slowly.
