@@ -22,20 +22,25 @@ second each leader is slow for a while, in turn. The load is 57% or 71% of a lea
 |---|---|---|---|---|
 | 43% for 1 s in 4 | 1.1, 9.6 | 0, 0 | 0, 0 | 0, 0 |
 | 43% for 2 s in 8 | 8.0, 15.5 | 0, 0.1 | 0, 0 | 0, 0 |
-| 43% for 5 s in 32 | 10.0, 17.1 | 0.7, 5.4 | 0, 7.5 | 0, 8.7 |
-| 29% for 3 s in 16 | 20.9, 26.0 | 1.3, 4.2 | 10.0, 16.1 | 1.0, 7.3 |
-| 14% for 2 s in 16 | 21.7, 25.2 | 1.8, 10.5 | 18.2, 22.8 | 0.3, 10.4 |
+| 43% for 5 s in 32 | 10.0, 17.1 | 0.7, 5.4 | 0, 7.5 | 0, 7.6 |
+| 29% for 3 s in 16 | 20.9, 26.0 | 1.3, 4.2 | 10.0, 16.1 | 0.9, 5.9 |
+| 14% for 2 s in 16 | 21.7, 25.2 | 1.8, 10.5 | 18.2, 22.8 | 0.3, 10.8 |
 
 - **What the leader owes** let sessions hold the shortfall against the leader's usual rate. It never holds more in a surge, which is
   elegant. But it has a second stable state: if leaders are uneven from the start, the usual rate is the throttled one. The second row
   was then 1.8 and 5.1 s. Nor does it help a leader that is always a little short, which needs some seconds to shed shards.
 - **A long hold unless most shards are short** would need a view of the whole node, and would keep a light connection behind 2 s of
   a flood for as long as one hot shard lasts. It was not built.
-- **A buffer** holds 2 s at the highest recent rate, and shrinks in 4 s once it is full. It needs no guess at the cause. It replaced
+- **A buffer** holds 2 s at the highest recent rate, and shrinks in 2.7 s once it has been full. It needs no guess at the cause. It replaced
   the excuse for a silent leader and that for its successor. The rows that it does not cure need more than 2 s.
 
 The price is that the first seconds of a surge wait in the sessions, oldest first, where they can no longer be refused. A light
-connection on a flooded shard waits up to 2.2 s during those seconds. After 5 s the sessions hold 200 ms, as before.
+connection on a flooded shard waits up to 2.2 s during those seconds. After 4.5 s the sessions hold 200 ms, as before.
+
+At first a buffer shrank in 4 s, and only at ticks at which it was full. On real processes the rate of answers swings, so it seldom seemed
+full, and its highest value is half again its mean. Sessions then held 66,000 requests in a threefold surge, against 20,000 without a buffer,
+and 33 writes ran out of time. Now it goes on shrinking until the shortage is over. A silence does not count as being full, or a pause of
+just 2 s would cost all connections 13 s in the model.
 
 ## Credit from the wrong pool
 

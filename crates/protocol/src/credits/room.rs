@@ -20,7 +20,7 @@ const HELD_US: u64 = 750_000;
 /// from one tick to the next.
 const SPARE_US: u64 = 60_000;
 /// Beyond what their rates explain, so that a rate can grow from nothing.
-const LEAST_PLACES: u64 = 8;
+pub(super) const LEAST_PLACES: u64 = 8;
 const LEAST_SPARE: u64 = 2;
 /// Room stays scarce for this long after the last sign of a shortage.
 const SCARCE_FOR_US: u64 = 500_000;
@@ -83,19 +83,13 @@ impl Backlog {
         }
     }
 
-    fn answered_in(self, time_us: u64) -> u64 {
+    pub(super) fn answered_in(self, time_us: u64) -> u64 {
         self.rate * time_us / 1_000_000
     }
 
     /// Whether requests take much longer than any round trip, and not by chance.
-    pub(super) fn is_long(self) -> bool {
+    fn is_long(self) -> bool {
         self.unanswered > self.answered_in(HELD_US * 2 / 3) + LEAST_PLACES / 2
-    }
-
-    /// Whether the last tick's room was little more than had been freed since the one before.
-    fn has_filled(self, room: Room) -> bool {
-        let freed = self.answered_in(2 * TICK_US) + LEAST_PLACES;
-        matches!(room, Room::Scarce { places, .. } if u64::from(places) <= freed)
     }
 
     fn room(self, buffered: u64, slack: Slack, is_settling: bool) -> Room {
@@ -192,7 +186,7 @@ impl Intake {
         if backlog.is_some_and(|it| it.silent_us >= UNSETTLING_SILENCE_US) {
             self.settles_at_us = now_us + SETTLES_IN_US;
         }
-        let buffered = backlog.map_or(0, |it| self.buffer.tick(it, it.has_filled(self.room)));
+        let buffered = backlog.map_or(0, |it| self.buffer.tick(it, self.room));
         self.room = match backlog {
             None => Room::Down,
             Some(backlog) if now_us < self.scarce_until_us => {

@@ -88,7 +88,7 @@ fn a_leader_that_is_a_little_short_holds_nobody_back_until_it_could_have_shed_sh
 #[test]
 fn a_surge_that_lasts_waits_in_the_sockets_and_not_in_the_sessions() {
     let story = |now_ms, _| (if now_ms > 3_000 { 21 } else { 5 }, 7);
-    let (_, unsent) = waits_of_a_connection(8_500, story);
+    let (_, unsent) = waits_of_a_connection(7_500, story);
     assert!(unsent < 7 * 250, "{unsent}");
 }
 
