@@ -22,25 +22,35 @@ second each leader is slow for a while, in turn. The load is 57% or 71% of a lea
 |---|---|---|---|---|
 | 43% for 1 s in 4 | 1.1, 9.6 | 0, 0 | 0, 0 | 0, 0 |
 | 43% for 2 s in 8 | 8.0, 15.5 | 0, 0.1 | 0, 0 | 0, 0 |
-| 43% for 5 s in 32 | 10.0, 17.1 | 0.7, 5.4 | 0, 7.5 | 0, 7.6 |
-| 29% for 3 s in 16 | 20.9, 26.0 | 1.3, 4.2 | 10.0, 16.1 | 0.9, 5.9 |
-| 14% for 2 s in 16 | 21.7, 25.2 | 1.8, 10.5 | 18.2, 22.8 | 0.3, 10.8 |
+| 43% for 5 s in 32 | 10.0, 17.1 | 0.7, 5.4 | 0, 7.5 | 0, 7.2 |
+| 29% for 3 s in 16 | 20.9, 26.0 | 1.3, 4.2 | 10.0, 16.1 | 1.0, 7.2 |
+| 14% for 2 s in 16 | 21.7, 25.2 | 1.8, 10.5 | 18.2, 22.8 | 0.3, 11.9 |
 
 - **What the leader owes** let sessions hold the shortfall against the leader's usual rate. It never holds more in a surge, which is
   elegant. But it has a second stable state: if leaders are uneven from the start, the usual rate is the throttled one. The second row
   was then 1.8 and 5.1 s. Nor does it help a leader that is always a little short, which needs some seconds to shed shards.
 - **A long hold unless most shards are short** would need a view of the whole node, and would keep a light connection behind 2 s of
   a flood for as long as one hot shard lasts. It was not built.
-- **A buffer** holds 2 s at the highest recent rate, and shrinks in 2.7 s once it has been full. It needs no guess at the cause. It replaced
+- **A buffer** holds 2 s at the rate before the shortage, or at the present one if that is higher, and shrinks in 2.7 s once it has been full. It needs no guess at the cause. It replaced
   the excuse for a silent leader and that for its successor. The rows that it does not cure need more than 2 s.
 
-The price is that the first seconds of a surge wait in the sessions, oldest first, where they can no longer be refused. A light
-connection on a flooded shard waits up to 2.2 s during those seconds. After 4.5 s the sessions hold 200 ms, as before.
+On forty less starved machines, one run of an early form of this, together with new rules for placing leaders, refused nothing and had a
+p50 of 48 to 138 ms. That run does not say what each change gained.
 
-At first a buffer shrank in 4 s, and only at ticks at which it was full. On real processes the rate of answers swings, so it seldom seemed
-full, and its highest value is half again its mean. Sessions then held 66,000 requests in a threefold surge, against 20,000 without a buffer,
-and 33 writes ran out of time. Now it goes on shrinking until the shortage is over. A silence does not count as being full, or a pause of
-just 2 s would cost all connections 13 s in the model.
+**The price is paid in a surge.** Its first seconds wait in the sessions, oldest first, where they can no longer be refused. A light
+connection on a flooded shard waits up to 2.2 s meanwhile. In the model the sessions hold 200 ms again after 4.5 s. These are single runs
+of five nodes on three crowded cores, with 8,000 writes a second and 4.3 times that for 5 s. Each missed the targets for a surge.
+
+| Buffer | Requests pending at the surge's end | Seconds after it until the median write is within 1 s of the floor |
+|---|---|---|
+| None | 13,000 | 1 |
+| It shrinks in 4 s, and only while it is full | 61,000 | 6 |
+| It goes on shrinking once it has been full | 62,000 | 3 |
+| **That, and it ignores the peaks of the rate in a shortage** | 40,000 | 5, but within 1.2 s after 2 |
+
+On real processes the rate of answers swings, so a buffer that went by its highest value was far too large, and seldom seemed full. A
+silence does not count as being full, or a pause of just 2 s would cost all connections 13 s in the model. Next we would let a buffer fill
+no faster than a stall could fill it, which tells a surge within 300 ms. That could take a cold start for a surge, so it needs many machines.
 
 ## Credit from the wrong pool
 
@@ -62,3 +72,26 @@ We logged pools, lanes and rooms four times a second on five nodes of one core, 
 So nearly all of the backlog is the deficit of the third row, and credit holds nothing back. While the successor is short of credit, the
 dead node's shards now leave it within a second. Electing their stand-in at once [was worse](failures-at-peak.md#who-should-be-elected)
 on real machines, and a successor that copes still hands them over slowly.
+
+These runs had 13,000 writes a second, which is about 70% of what these cores carried. Others took 12 to 44% of the cores' time, so
+runs of one build differ widely. Each figure is the slowest write over the floor, in seconds, and no answer was wrong.
+
+| Build | Slowest write in each run | Refused |
+|---|---|---|
+| Before | 2.8, 9.1, 2.3, 2.0, 2.0 | 7,500 in the second run |
+| With buffers and quick handoffs | 12.2, 1.8, 1.4, 1.6, 1.8 | 23,768 in the first run, in which every possible stand-in called itself slow |
+
+**The target of 1.5 s is still missed,** narrowly. The writes that the death catches take 1.0 to 1.3 s before there is any backlog. At 85%,
+one run had its last bad second 9 s after the return and refused 3,556. Another had it after 4 s, and refused nothing.
+
+## What showed no gain
+
+The successor's own gateway waits about twice as long as the others, since its requests pass two queues and its lane has no round trip to
+cover that. We tried two cures, each in two runs. Nothing stood out from the noise, in which unchanged runs had 2.8 and 9.1 s.
+
+| Change | Slowest write, s |
+|---|---|
+| The pool weighs each window by how long its credit really takes to come back | 14.7, 10.4 |
+| A round takes up to three portions of the node's own requests while they are the oldest | 1.5, 11.2 |
+
+Both deserve a quiet machine. So does sending a returning node less of the log while its leaders are short of credit, which we did not build.

@@ -20,7 +20,10 @@ const FULL_TICKS: u32 = 6;
 /// it shrinks by this part of the whole in each, and it grows as fast when the shortage is over.
 /// A shrinking shard takes a quarter as many commands as it answers.
 const CHANGES_BY: f32 = (TICK_US * 3 / 4) as f32 / WHOLE_US as f32;
-/// The usual rate is the highest lately. It falls by this part in a tick, so by half in 5 s.
+/// A busy leader's answers come in bursts, with shorter gaps than this.
+const SILENT_FROM_US: u64 = 400_000;
+/// The usual rate is the highest before the shortage, unless the present one is higher. It falls by
+/// this part in a tick, so by half in 5 s.
 const USUAL_FADES_BY: f32 = 0.007;
 
 pub(super) struct Buffer {
@@ -47,20 +50,24 @@ impl Buffer {
     /// Takes the last tick's room, and returns how many it holds until the next.
     pub fn tick(&mut self, backlog: Backlog, room: Room) -> u64 {
         let rate = backlog.rate as f32;
-        self.usual_rate = (self.usual_rate * (1.0 - USUAL_FADES_BY)).max(rate);
+        self.usual_rate *= 1.0 - USUAL_FADES_BY;
         match room {
             Room::Scarce { places, .. } => {
                 // A silent leader may yet return to find that it has bridged the whole gap.
                 let freed = backlog.answered_in(2 * TICK_US) + LEAST_PLACES;
-                let is_full = u64::from(places) <= freed && backlog.silent_us <= TICK_US;
+                let is_full = u64::from(places) <= freed && backlog.silent_us < SILENT_FROM_US;
                 self.full_ticks = self.full_ticks.saturating_add(is_full.into());
                 if self.full_ticks >= FULL_TICKS {
                     self.size = (self.size - CHANGES_BY).max(0.0);
                 }
             }
-            Room::Ample => (self.size, self.full_ticks) = ((self.size + CHANGES_BY).min(1.0), 0),
+            Room::Ample => {
+                (self.size, self.full_ticks) = ((self.size + CHANGES_BY).min(1.0), 0);
+                self.usual_rate = self.usual_rate.max(rate);
+            }
             Room::Down => {}
         }
-        ((self.size * self.usual_rate).min(MOST_STRETCH * rate) * self.whole_us as f32 / 1e6) as u64
+        let rate = (self.size * self.usual_rate.max(rate)).min(MOST_STRETCH * rate);
+        (rate * self.whole_us as f32 / 1e6) as u64
     }
 }

@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use super::buffer::Buffer;
 use super::{Lanes, Slack};
 use crate::ids::{ClientId, NodeId};
-use crate::settings::TICK_US;
 
 /// The sessions keep as much waiting for credit as is answered in this time,
 const UNSENT_US: u64 = 200_000;
