@@ -6,9 +6,9 @@
 
 **Cause.** Sessions held only 200 ms for a leader, and a connection stops at the first shard with no room.
 
-**Fix.** Each shard has [a buffer](../buffers-for-slow-leaders.md) of 2 s.
+**Fix.** Each shard has [a buffer](../buffers-for-slow-leaders.md) that grows to 2 s.
 
 **Tests.** `leaders_that_are_slow_in_turn_hold_back_no_other_shards_commands` and
 `a_leader_that_is_a_little_short_holds_nobody_back_until_it_could_have_shed_shards`.
 
-**Cost.** New requests stay late for a few seconds longer after a surge. A leader that falls over 2 s behind still holds the others back.
+**What remains.** In the model this cures leaders that fall to three quarters of their load. Deeper falls still hold the others back.

@@ -15,11 +15,12 @@ const WHOLE_US: u64 = 2_000_000;
 const TIMEOUT_PARTS: u64 = 5;
 /// but no more than would be answered in so many times as long at the present rate.
 const MOST_STRETCH: f32 = 2.5;
-/// Once it has been full at so many ticks,
-const FULL_TICKS: u32 = 6;
-/// it shrinks by this part of the whole in each, and it grows as fast when the shortage is over.
-/// A shrinking shard takes a quarter as many commands as it answers.
-const CHANGES_BY: f32 = (TICK_US * 3 / 4) as f32 / WHOLE_US as f32;
+/// It grows from nothing by as much time as a shortage has lasted. No stall makes a
+/// backlog grow faster, but a surge does, and so fills it while it is small.
+const GROWS_BY: f32 = TICK_US as f32 / WHOLE_US as f32;
+/// Once it has been full at so many ticks, it shrinks a quarter as fast until the shortage is over.
+const FULL_TICKS: u32 = 3;
+const SHRINKS_BY: f32 = GROWS_BY / 4.0;
 /// A busy leader's answers come in bursts, with shorter gaps than this.
 const SILENT_FROM_US: u64 = 400_000;
 /// The usual rate is the highest before the shortage, unless the present one is higher. It falls by
@@ -38,7 +39,7 @@ pub(super) struct Buffer {
 
 impl Default for Buffer {
     fn default() -> Buffer {
-        Buffer { whole_us: WHOLE_US, size: 1.0, full_ticks: 0, usual_rate: 0.0 }
+        Buffer { whole_us: WHOLE_US, size: 0.0, full_ticks: 0, usual_rate: 0.0 }
     }
 }
 
@@ -52,17 +53,20 @@ impl Buffer {
         let rate = backlog.rate as f32;
         self.usual_rate *= 1.0 - USUAL_FADES_BY;
         match room {
-            Room::Scarce { places, .. } => {
+            Room::Scarce { places, is_settling, .. } => {
                 // A silent leader may yet return to find that it has bridged the whole gap.
                 let freed = backlog.answered_in(2 * TICK_US) + LEAST_PLACES;
                 let is_full = u64::from(places) <= freed && backlog.silent_us < SILENT_FROM_US;
                 self.full_ticks = self.full_ticks.saturating_add(is_full.into());
-                if self.full_ticks >= FULL_TICKS {
-                    self.size = (self.size - CHANGES_BY).max(0.0);
-                }
+                self.size = match self.full_ticks >= FULL_TICKS {
+                    true => (self.size - SHRINKS_BY).max(0.0),
+                    // A dead node's clients may come here too, so the backlog can grow faster.
+                    false if is_settling => 1.0,
+                    false => (self.size + GROWS_BY).min(1.0),
+                };
             }
             Room::Ample => {
-                (self.size, self.full_ticks) = ((self.size + CHANGES_BY).min(1.0), 0);
+                (self.size, self.full_ticks) = (0.0, 0);
                 self.usual_rate = self.usual_rate.max(rate);
             }
             Room::Down => {}

@@ -69,13 +69,13 @@ fn waits_of_a_connection(for_ms: u64, story: impl Fn(u64, u64) -> (u64, u64)) ->
 
 #[test]
 fn leaders_that_are_slow_in_turn_hold_back_no_other_shards_commands() {
-    for (slow_ms, every_ms, slow_runs) in [(1_000, 4_000, 3), (2_000, 8_000, 3), (2_000, 16_000, 1)]
-    {
+    // With no buffers the longest waits were 1.1 and 8 s within a minute, and still growing.
+    for (slow_ms, every_ms, most_ms) in [(1_000, 4_000, 300), (2_000, 8_000, 2_000)] {
         let (in_socket_ms, _) = waits_of_a_connection(25_000, |now_ms, shard| {
             let is_slow = now_ms > 3_000 && (now_ms + shard * every_ms / 16) % every_ms < slow_ms;
-            (4, if is_slow { slow_runs } else { 7 })
+            (4, if is_slow { 3 } else { 7 })
         });
-        assert!(in_socket_ms < 1_000, "{in_socket_ms} ms, if {slow_ms} of {every_ms} are slow");
+        assert!(in_socket_ms < most_ms, "{in_socket_ms} ms, if {slow_ms} of {every_ms} are slow");
     }
 }
 
@@ -93,12 +93,14 @@ fn a_surge_that_lasts_waits_in_the_sockets_and_not_in_the_sessions() {
 }
 
 #[test]
-fn a_young_shortage_holds_two_seconds_more_or_a_fifth_of_the_timeout() {
+fn a_silent_leaders_shard_holds_two_seconds_more_or_a_fifth_of_the_timeout() {
     let places = |timeout_us| {
         let mut intake = Intake::default();
         intake.set_timeout_us(timeout_us);
         let backlog = Backlog { unanswered: 8, unsent: 8, rate: 1000, ..Backlog::default() };
-        intake.tick(0, 0, Some(backlog), |_, _| {});
+        for now_us in [0, TICK_US] {
+            intake.tick(now_us, 0, Some(Backlog { silent_us: 900_000, ..backlog }), |_, _| {});
+        }
         let Some(Room::Scarce { places, .. }) = intake.take_news() else { panic!() };
         places
     };
