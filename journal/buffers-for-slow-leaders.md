@@ -88,6 +88,9 @@ runs of one build differ widely. Each figure is the slowest write over the floor
 **The target of 1.5 s is still missed,** narrowly. The writes that the death catches take 1.0 to 1.3 s before there is any backlog. At 85%,
 one run had its last bad second 9 s after the return and refused 3,556. Another had it after 4 s, and refused nothing.
 
+The code that we kept was run once, on quiet cores. It refused nothing, and the slowest write took 0.8 s over the floor. But those cores
+carried far more, so that load was well under 70%, and the run says nothing of the target.
+
 ## What showed no gain
 
 The successor's own gateway waits about twice as long as the others, since its requests pass two queues and its lane has no round trip to
