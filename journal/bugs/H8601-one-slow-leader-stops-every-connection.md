@@ -12,3 +12,4 @@
 `a_leader_that_is_a_little_short_holds_nobody_back_until_it_could_have_shed_shards`.
 
 **What remains.** In the model this cures leaders that fall to three quarters of their load. Deeper falls still hold the others back.
+The test of that is `leaders_that_nearly_stop_in_turn_hold_back_no_other_shards_commands`, which is expected to fail.

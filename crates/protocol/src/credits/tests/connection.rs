@@ -80,6 +80,15 @@ fn leaders_that_are_slow_in_turn_hold_back_no_other_shards_commands() {
 }
 
 #[test]
+#[should_panic(expected = "others were held back")]
+fn leaders_that_nearly_stop_in_turn_hold_back_no_other_shards_commands() {
+    let (in_socket_ms, _) = waits_of_a_connection(25_000, |now_ms, shard| {
+        (4, if now_ms > 3_000 && (now_ms + shard * 1_000) % 16_000 < 2_000 { 1 } else { 7 })
+    });
+    assert!(in_socket_ms < 1_000, "others were held back for {in_socket_ms} ms");
+}
+
+#[test]
 fn a_leader_that_is_a_little_short_holds_nobody_back_until_it_could_have_shed_shards() {
     let story = |now_ms, shard| (6, if shard == 3 && now_ms > 3_000 { 5 } else { 8 });
     assert_eq!(waits_of_a_connection(10_000, story).0, 0);
