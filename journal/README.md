@@ -34,6 +34,7 @@ has its targets, as met or missed.
 - [services](services.md): stale reads, blocking pops and pub/sub, outside the protocol.
 - [waiters-in-the-log](waiters-in-the-log.md): the lines of blocking pops, in their keys' headers.
 - [folded-waiters](folded-waiters.md): lines of thousands of waiters, silent nodes and put-backs.
+- [custody](custody.md): keeping an element that cannot go back yet.
 - [order-of-messages](order-of-messages.md): what a repeated PUBLISH answers, and order across connections.
 - [tokens](tokens.md): how ONCE tokens are kept cheaply.
 - [wrong-answers-of-tokens](wrong-answers-of-tokens.md): three bugs around ONCE tokens.
@@ -92,6 +93,12 @@ has its targets, as met or missed.
 - [onset-and-end-of-overload](onset-and-end-of-overload.md): why refusals begin no sooner, and how they end.
 - [credits](credits.md): leaders grant what they can run, and the rest waits unsent.
 - [the-door](the-door.md): waiting in the sockets, refusing in one place, and saying when to return.
+- [one-deadline](one-deadline.md): answering every command in time, wherever it waits.
+- [a-fair-door](a-fair-door.md): a line and a debt for each shard, and the model that judges them.
+- [buffers-for-slow-leaders](buffers-for-slow-leaders.md): why one slow leader stopped a cluster.
+- [slow-machines](slow-machines.md): moving a slow machine's clients, and its leaders only for want of room.
+- [starved-threads](starved-threads.md): what a node does when its threads lose their cores.
+- [forty-machines-at-0.7.0](forty-machines-at-0.7.0.md): where the time goes before and after those changes.
 - [closed-in-a-surge](closed-in-a-surge.md): why a surge closed connections, and how soon repeats should return.
 - [paying-the-debt](paying-the-debt.md): pacing repeats by the leader's queue, and refusing early for a slow shard.
 - [memory](memory.md): keeping a node within its budget.

@@ -1,5 +1,7 @@
 # Where the time goes
 
+This page is of 0.6.0. [The tables for 0.7.0](forty-machines-at-0.7.0.md#where-the-time-goes) have a page of their own.
+
 ## The questions
 
 One machine has no network between its nodes, and no node with dozens of peers. So only many can say:
