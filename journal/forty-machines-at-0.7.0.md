@@ -11,7 +11,7 @@ forty can say:
 
 ## The answers
 
-**Both targets are missed.** The new code refused less than the old in five of six pairs, and never collapsed as the old did. But its p99 was
+**Both targets are missed.** The new code refused less than the old in five of six pairs, and never as much as the old did at its worst. But its p99 was
 0.7 to 7.5 s over the floor, where the target is 25 ms beyond a ping, and the machines' noise hides any gain in it. It also
 [loses connections](bugs/H7863-a-node-closes-a-burst-of-new-connections.md) that the old code kept. So we did not ask for the full size.
 
@@ -51,11 +51,15 @@ about 128 shards spread. Runs of one set alternated.
 | After, linked | 243/708/186 | 3,841/6,722/2,132 | 4,600/47,161/0 | 3,919/133,419/4,658 | 168/176/169 | 375/232/204 |
 
 One generator missed its start in the second run of *after*. The third linked run of *before* has the reports of only 78% of the load, and its partner ran
-nine minutes later. Five further runs failed by our own scheduling, and have no figures. The second linked run of *after* completed only 544,000 writes a second.
+nine minutes later. Several further runs failed by our own scheduling, and have no figures. The second linked run of *after* completed only 544,000 writes a second.
 
 **A whole buffer is no better here than the one that we kept.** Set 2 was less starved than the others, so its good runs say little of the code that was kept.
 
-LATER
+Two single runs of the linked *after* had routing:
+
+- **A leading node froze, and was started 15 s later.** us-east's generators did not start, by our mistake, so the load was 420,000 writes a second. Outside the ten seconds
+  around the freeze nothing was refused, and p50 was 47 to 77 ms. In them 8,785 requests were refused, and the slowest write took 8.5 s. 0.6.0 had refused none on other machines, and taken 2.8 s.
+- **Twice the peak** completed 949,000 writes a second. 15% of the requests were refused, and 891,249 lost their connection.
 
 ## Where the time goes
 

@@ -6,6 +6,6 @@
 On fifteen nodes at 45,000 writes a second with no fault, about twenty shards move for `overflow`, and p99 is 87 to 131 ms over the floor where it was 54 to 61.
 
 **Cause.** A leader now gives shards to far regions when it lacks credit for 2 s, or is over 87% busy for 16 s. We have not shown which rule acts, or that the moves and not
-the new door cost the surge its rate. We kept the rules, since without them forty machines collapsed in four runs.
+the new door cost the surge its rate. We kept the rules, since without them forty machines had a p99 of over 20 s in three runs.
 
 **Test.** There is none, but `onetrip-lab experiment overload slow-machines` measures it.
