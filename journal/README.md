@@ -234,6 +234,7 @@ has its targets, as met or missed.
 
 [docs/results.md](../docs/results.md) has the latest ones. These are of earlier commits still.
 
+- [results-of-0.7.0](results-of-0.7.0.md): slow machines, overload and the workloads beside 0.5.0, with each target.
 - [results-of-0.6.0](results-of-0.6.0.md): etcd and Valkey behind the same delays, and the rooflines.
 - [where-the-time-goes](where-the-time-goes.md): the phases, shares and stragglers of the main job on many machines.
 - [full-size-trial](full-size-trial.md): two billion keys at the peak rate on 130 machines, and why some requests were refused.
