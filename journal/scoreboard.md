@@ -18,7 +18,7 @@ After the second of four submissions. The work that CI had refused landed with t
 | Forty machines: p99 within 25 ms of the limit | **missed** | 2.1 to 6.7 s, from 1.6 to 21.9. Refusals were 0 to 47,000, from 3 to 1.1 million. |
 | Forty machines: twice the peak with none refused | **missed** | 949,000 writes a second, and 15% refused |
 | The full size | **not run** | Forty machines showed no clear gain in p99. |
-| Nothing is slower than in 0.5.0 | **missed** | [The figures](results-of-0.7.0.md). The large values' tail is traced to leaders that gather (H7862), and not fixed. |
+| Nothing is slower than in 0.5.0 | **missed** | In two quiet pairs the reference run took 182/179 µs against 178/166, and the uneven one 300/295 against 260/257. The large values' tail is traced to leaders that gather (H7862), and not fixed. |
 
 ## The bugs that outside tests found in 0.6.0
 
