@@ -53,9 +53,9 @@ Our own changes caused O7627, and probably H7864. They caused or exposed H7863. 
 | The first rehearsal | It began at minute 60, and was stopped in its build, since the machine was too crowded. |
 | The second, of 5ffb62e7 | It passed, in 2,593 s beside other checks. Since then only documents have changed, and one deterministic test that is expected to fail was added. |
 | The promise checker | It passed with seed 8022317, on that linked build: 831,924 requests and 116 faults. |
-| The scripts of the door, of erasure's two leaks and of O8104 | BUGS |
+| The scripts of the door, of erasure's two leaks and of O8104 | All eleven passed on that build. |
 | The other scripts of the first table | They were not run again. H7617's passed for its fixer. |
-| Soaks | Six new tests of processes, and the stricter one of costly pipelines, passed 60 rounds each. Five more passed 40. None had 150. SOAK |
+| Soaks | Six new tests of processes, and the stricter one of costly pipelines, passed 60 rounds each. Five more passed 40. None had 150. One round of all 2,185 tests passed too. |
 | Outside tests of the fixes | Three ran for 10 to 20 minutes each, and not 30. The one of put-backs stopped at its first loss, so flushes, backups and upgrades with deposits are untried. |
 
 ## What else is not done
